@@ -48,3 +48,14 @@ Two copies of the catalog that each have a forced generation are chosen by `--ke
 simulator, so each node refuses by itself instead.
 
 **Tests.** `unprovenScenarios` and their mutations in `test/simulation`, the catalog's scenario `two-forced-generations`, and `unproven_test.go`, `expired_rows_test.go` and `detached_rows_test.go` in `test/faults`.
+
+## A flag of its own for the choice between two histories
+
+The first version took `--assume-lost` for all replicas of one history as the choice. Seeds 2701006469 and 2701009978 of 10,000 new schedules then adopted the
+earlier history although the later one had answered. In the first, the operator named a replica that was down, and it started 0.35 s later with the later
+history. Before this rule a replica that returned in time made the flag harmless, and the oracle still requires that.
+
+| Option | Result |
+| --- | --- |
+| Let the oracle accept the loss, because the flag permits it | Rejected: the operator had not seen the choice. |
+| `--keep-history NODE`, like `--keep-catalog` | Chosen. `--assume-lost` waits, and both seeds pass without a change of the oracle's rule. |

@@ -74,6 +74,8 @@ func newRestoreCommand() *cobra.Command {
 		"give up the DDL that only absent nodes, lost disks or diverged copies have; this can suspend TTL")
 	flags.BoolVar(&request.AdoptRegistry, "adopt-registry", false,
 		"adopt entries in etcd that no disk knows; if they are those of a clone, its drops delete this cluster's rows")
+	flags.StringVar(&request.KeepHistory, "keep-history", "",
+		"where two forced restores of a shard did not know of each other, keep the history of this node; the rows of the other are salvaged")
 	flags.StringVar(&request.KeepCatalog, "keep-catalog", "", "with --abandon-ddl, end a divergence of the catalog by keeping the copy of this node")
 	flags.BoolVar(&isJSON, "json", false, "print JSON")
 	return command

@@ -62,6 +62,9 @@ func (h *Host) handleRestore(ctx context.Context, request *shard.RestoreRequest)
 		if slices.Contains(request.Options.AssumeLost, name) {
 			r.command.AssumeLost = r.command.AssumeLost.With(replica)
 		}
+		if name == request.Options.KeptHistory {
+			r.command.KeptHistory = r.command.KeptHistory.With(replica)
+		}
 	}
 	if request.Options.DryRun {
 		return r.planRestore(ctx)

@@ -14,7 +14,7 @@ import (
 // less evidence can then win, and give up more rows.
 func (r *restoreRun) decideThroughRelay(ctx context.Context, direct replication.Evidence, blocked replication.Decision) (replication.Evidence, replication.Decision, error) {
 	target := slices.Index(direct.Reports[:], nil)
-	if target < 0 || r.command.AssumeLost != 0 {
+	if target < 0 || r.command.AssumeLost|r.command.KeptHistory != 0 {
 		return direct, blocked, nil
 	}
 	for relay, report := range direct.Reports {

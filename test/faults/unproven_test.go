@@ -115,12 +115,12 @@ func TestTwoForcedRestoresWaitForChoice(t *testing.T) {
 	}
 	f.wipeRegistry()
 	f.startNodes(first, erased, second)
-	const command = "`lodestone restore --assume-lost s1r2,s1r3` keeps the history of s1r1"
+	const command = "`lodestone restore --keep-history s1r1` continues at"
 	f.waitForStatusText(command)
 	require.Contains(t, f.runDryRun(3).Error, command)
-	require.Contains(t, f.runRestore(3, "--assume-lost", erased.Name).Error, command)
+	require.Contains(t, f.runRestore(3, "--assume-lost", "s1r2,s1r3").Error, command)
 	f.requireRefusal(first, "")
-	require.Contains(t, f.runRestore(0, "--assume-lost", "s1r2,s1r3").Report.AdoptedFrom, first.Name)
+	require.Contains(t, f.runRestore(0, "--keep-history", first.Name).Report.AdoptedFrom, first.Name)
 	f.verifyReplicas()
 }
 

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -51,22 +50,14 @@ func (g *group) decideAfterDelay() {
 	}
 }
 
-var branchChoicePattern = regexp.MustCompile("--assume-lost ([^`]+)` keeps the history of ([^,]+)")
-
 // chooseForcedBranch makes command keep the newest journal, if the status asks to choose between two forced restores.
 // Their clocks are correct in a random schedule.
 func (g *group) chooseForcedBranch(command replication.RestoreCommand) replication.RestoreCommand {
 	newest := slices.MaxFunc(g.nodes[:], func(a, b *node) int { return a.machine.GetVoteReport().Last.Compare(b.machine.GetVoteReport().Last) })
 	for _, n := range g.nodes {
-		for _, match := range branchChoicePattern.FindAllStringSubmatch(n.machine.GetStatus().Reason, -1) {
-			if match[2] != names[newest.replica] {
-				continue
-			}
+		if strings.Contains(n.machine.GetStatus().Reason, "--keep-history "+names[newest.replica]+"`") {
 			g.recordCoverage("choice of a forced branch")
-			for name := range strings.SplitSeq(match[1], ",") {
-				command.AssumeLost = command.AssumeLost.With(slices.Index(names[:], name))
-			}
-			command.AssumeLost &^= manifest.ReplicaSet(0).With(newest.replica)
+			command.KeptHistory = manifest.ReplicaSet(0).With(newest.replica)
 		}
 	}
 	return command

@@ -84,6 +84,9 @@ func (o *oracle) observeNewGroup(n *node) {
 
 func (o *oracle) observeCommand(command *replication.RestoreCommand) {
 	o.flags.AssumeLost, o.flags.FromParts = o.flags.AssumeLost|command.AssumeLost, o.flags.FromParts || command.FromParts
+	if command.KeptHistory != 0 {
+		o.flags.AssumeLost |= manifest.AllReplicas &^ command.KeptHistory
+	}
 }
 
 func (o *oracle) observeFullRead(p *process) {

@@ -71,21 +71,23 @@ func (s *script) decideUnproven(leader *node, choice inventory.Choice) {
 	s.isChoiceScripted = false
 }
 
-// chooseLaterBranch restarts the replicas of the later branch, and returns the earlier one of r2. Naming a part of one branch does not choose.
+// chooseLaterBranch restarts the replicas of the later branch, and returns the earlier one of r2. An assumed loss does not choose.
 func (s *script) chooseLaterBranch(r1, r2, r3 *node, laterPosition manifest.Position) {
 	r1.crash()
 	r3.crash()
 	s.startNodes()
-	s.setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r1.replica)}, r2)
+	s.setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r1.replica).With(r3.replica)}, r2)
 	s.checkNoLeader()
 	s.setCommand(nil, r2)
 	s.checkNoLeader()
 	if !slices.ContainsFunc(s.nodes[:], func(n *node) bool {
-		return strings.Contains(n.machine.GetStatus().Reason, "--assume-lost "+names[r2.replica]+"` keeps the history of "+names[r3.replica])
+		return strings.Contains(n.machine.GetStatus().Reason, "`lodestone restore --keep-history "+names[r3.replica]+"`")
 	}) {
 		s.fail("no status names the command that keeps the history of r3")
 	}
-	s.assumeLost(r3, r1, r2)
+	s.setCommand(&replication.RestoreCommand{KeptHistory: manifest.ReplicaSet(0).With(r3.replica)}, r3)
+	s.waitForAnyLeader(r1, r3)
+	s.setCommand(nil, r3)
 	if !r3.machine.Manifest().Contains(laterPosition) {
 		s.fail("the history lacks %s of the later restore", laterPosition)
 	}

@@ -120,6 +120,7 @@ func (c *candidacy) mergeCommand(command *RestoreCommand) {
 	merged := *command
 	if c.command != nil {
 		merged.AssumeLost |= c.command.AssumeLost
+		merged.KeptHistory |= c.command.KeptHistory
 		merged.FromParts = merged.FromParts || c.command.FromParts
 		merged.VoidMissing = merged.VoidMissing || c.command.VoidMissing
 		merged.AdoptRegistry = merged.AdoptRegistry || c.command.AdoptRegistry

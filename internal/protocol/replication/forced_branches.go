@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -55,33 +56,28 @@ func (e *Evidence) findUnordered(report *Report) (replicas manifest.ReplicaSet) 
 	return replicas
 }
 
-// selectForcedBranch removes the journals, and the registry, of the branches that Command.AssumeLost gives up.
-// It returns a BlockingReason if that does not leave exactly one branch.
+// selectForcedBranch removes the journals, and the registry, of the branches that Command.KeptHistory gives up, and assumes
+// their replicas lost. It returns a BlockingReason if that does not leave exactly one branch.
 func (e *Evidence) selectForcedBranch() (blockingReason string) {
-	var unordered, assumedLost manifest.ReplicaSet
+	var unordered, abandoned manifest.ReplicaSet
 	for _, report := range e.Reports {
 		unordered |= e.findUnordered(report)
 	}
 	if unordered == 0 || e.isLastBranchKnown() {
 		return ""
 	}
-	if e.Command != nil {
-		assumedLost = e.Command.AssumeLost
-	}
+	command := *cmp.Or(e.Command, &RestoreCommand{})
 	var kept *Report
 	for replica, report := range e.Reports {
-		if !unordered.Has(replica) || assumedLost.Has(replica) {
-			continue
+		if (unordered & command.KeptHistory).Has(replica) {
+			kept, abandoned = report, abandoned|e.findUnordered(report)
 		}
-		if e.findUnordered(report)&^assumedLost != 0 {
-			return e.describeForcedBranches(unordered)
-		}
-		kept = report
 	}
-	if kept == nil {
+	if kept == nil || abandoned&command.KeptHistory != 0 {
 		return e.describeForcedBranches(unordered)
 	}
-	abandoned := e.findUnordered(kept)
+	command.AssumeLost |= abandoned
+	e.Command = &command
 	for replica, report := range e.Reports {
 		if abandoned.Has(replica) {
 			e.Reports[replica] = &Report{Process: report.Process, DiskID: report.DiskID, HasFiles: report.HasFiles}
@@ -103,8 +99,8 @@ func (e *Evidence) describeForcedBranches(unordered manifest.ReplicaSet) string 
 	var choices []string
 	for replica, report := range e.Reports {
 		if unordered.Has(replica) {
-			choices = append(choices, fmt.Sprintf("`lodestone restore --assume-lost %s` keeps the history of %s, which ends at %s",
-				strings.Join(ListNames(e.Names, e.findUnordered(report)), ","), e.Names[replica], report.Last))
+			choices = append(choices, fmt.Sprintf("`lodestone restore --keep-history %s` continues at %s, and gives up the history of %s",
+				e.Names[replica], report.Last, strings.Join(ListNames(e.Names, e.findUnordered(report)), " and ")))
 		}
 	}
 	return ForcedBranchesReason + ": " + strings.Join(choices, "; ")

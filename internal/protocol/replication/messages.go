@@ -151,6 +151,9 @@ type RestoreCommand struct {
 	VoidMissing bool
 	// AdoptRegistry accepts a registry with committed entries of an epoch that no journal has reached.
 	AdoptRegistry bool `cbor:",omitzero"`
+	// KeptHistory names a replica whose history prevails over that of another forced restore. AssumeLost cannot say that,
+	// because a replica that an operator takes for lost can return with the later one while the command runs.
+	KeptHistory manifest.ReplicaSet `cbor:",omitzero"`
 	// Choice applies only while the replica at which the command is pending leads.
 	Choice inventory.Choice `cbor:"-"`
 	// IDs identifies the commands that were merged into this one. Only their reports depend on it.

@@ -102,6 +102,7 @@ type RestoreOptions struct {
 	AbandonDDL    bool     // Only the catalog reads it.
 	AssumeLost    []string // Node names. Those of other shards are ignored.
 	AdoptRegistry bool     `cbor:",omitzero"` // See replication.RestoreCommand.
+	KeptHistory   string   `cbor:",omitzero"` // A node name, or empty. See replication.RestoreCommand.
 	// KeptCatalog, if not empty, accompanies AbandonDDL and names the node whose copy prevails after a divergence.
 	KeptCatalog string `cbor:"-"`
 	// Unproven decides about the rows of RestoreReport.Unproven.

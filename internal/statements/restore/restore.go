@@ -79,13 +79,16 @@ func (c Cluster) Restore(ctx context.Context, request Request, report func(group
 			return errcode.New(errcode.BadArguments, "assume lost: the configuration has no node %q", name)
 		}
 	}
+	if _, ok := c.Topology.FindNode(options.KeptHistory); options.KeptHistory != "" && !ok {
+		return errcode.New(errcode.BadArguments, "--keep-history: the configuration has no node %q", options.KeptHistory)
+	}
 	if _, ok := c.Topology.FindNode(options.KeptCatalog); options.KeptCatalog != "" && (!ok || !options.AbandonDDL) {
 		return errcode.New(errcode.BadArguments, "--keep-catalog %q needs --abandon-ddl, and the name of a node in the configuration", options.KeptCatalog)
 	}
 	r := &run{Cluster: c, Request: request, isStarted: map[string]bool{}, report: report}
 	// A group that is forced needs the catalog to resume, and a node without a copy would select no table.
 	var catalogResult *Result
-	if len(options.AssumeLost) > 0 || options.FromParts || options.AbandonDDL || options.AdoptRegistry || c.Catalog.GetState().Version == 0 {
+	if len(options.AssumeLost) > 0 || options.KeptHistory != "" || options.FromParts || options.AbandonDDL || options.AdoptRegistry || c.Catalog.GetState().Version == 0 {
 		catalogResult = r.restoreCatalog(ctx)
 	}
 	tables, err := catalog.Lookup(ctx, c.Catalog, request.SelectTables)
@@ -203,9 +206,9 @@ func (r *run) requestRestore(ctx context.Context, group manifest.GroupID) (*shar
 
 func (r *run) restoreGroup(ctx context.Context, name string, group manifest.GroupID) *Result {
 	report, err := r.requestRestore(ctx, group)
-	hasAssumedLoss := slices.ContainsFunc(r.Options.AssumeLost, func(lostName string) bool {
-		lost, _ := r.Topology.FindNode(lostName)
-		return lost.Shard == group.Shard
+	hasAssumedLoss := slices.ContainsFunc(append([]string{r.Options.KeptHistory}, r.Options.AssumeLost...), func(name string) bool {
+		named, _ := r.Topology.FindNode(name)
+		return named.Shard == group.Shard
 	})
 	// A registry that was rolled back can match the remaining replicas, so an assumed loss need not republish it.
 	isLossUnknown := report == nil || report.AdoptedFrom == "" || hasAssumedLoss || report.IsUpperBound || r.Options.FromParts && report.Republished

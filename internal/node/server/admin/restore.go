@@ -24,6 +24,7 @@ type RestoreRequest struct {
 	VoidMissing   bool     `json:"void_missing,omitempty"`
 	AbandonDDL    bool     `json:"abandon_ddl,omitempty"`
 	AdoptRegistry bool     `json:"adopt_registry,omitempty"`
+	KeepHistory   string   `json:"keep_history,omitempty"`
 	KeepCatalog   string   `json:"keep_catalog,omitempty"`
 	// OmitUnproven holds partition IDs of Table. See inventory.Choice.
 	OmitUnproven []string `json:"omit_unproven,omitempty"`
@@ -49,7 +50,8 @@ func (h *Handler) serveRestore(w http.ResponseWriter, r *http.Request) {
 	}
 	h.config.Logger.Info("restore requested", "table", request.Table, "dry_run", request.DryRun,
 		"assume_lost", request.AssumeLost, "from_parts", request.FromParts, "void_missing", request.VoidMissing, "abandon_ddl", request.AbandonDDL,
-		"adopt_registry", request.AdoptRegistry, "keep_catalog", request.KeepCatalog, "keep_unproven", request.KeepUnproven, "omit_unproven", request.OmitUnproven)
+		"adopt_registry", request.AdoptRegistry, "keep_history", request.KeepHistory, "keep_catalog", request.KeepCatalog,
+		"keep_unproven", request.KeepUnproven, "omit_unproven", request.OmitUnproven)
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	encoder, controller := json.NewEncoder(w), http.NewResponseController(w)
 	sendEvent := func(event RestoreEvent) {
@@ -62,7 +64,7 @@ func (h *Handler) serveRestore(w http.ResponseWriter, r *http.Request) {
 	cluster := restore.Cluster{Topology: h.config.Topology, Catalog: h.config.Catalog, Shards: h.config.Shards}
 	err := cluster.Restore(r.Context(), restore.Request{SelectTables: request.selectTables, Options: shard.RestoreOptions{
 		DryRun: request.DryRun, AssumeLost: request.AssumeLost, FromParts: request.FromParts, VoidMissing: request.VoidMissing,
-		AbandonDDL: request.AbandonDDL, AdoptRegistry: request.AdoptRegistry, KeptCatalog: request.KeepCatalog,
+		AbandonDDL: request.AbandonDDL, AdoptRegistry: request.AdoptRegistry, KeptHistory: request.KeepHistory, KeptCatalog: request.KeepCatalog,
 		Unproven: inventory.Choice{OmittedPartitions: request.OmitUnproven, KeepsOthers: request.KeepUnproven},
 	}}, func(groupCount int, result *restore.Result) {
 		last.GroupCount = groupCount
