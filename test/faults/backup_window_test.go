@@ -84,7 +84,7 @@ func TestRetryAfterLossOfJournalsAndLoadStoresOneCopy(t *testing.T) {
 func TestLoadDoesNotAdvanceCountWindow(t *testing.T) {
 	t.Parallel()
 	f := startCountWindowFixture(t, insertExpiring+"(2)", insertExpiring+"(3)", freezeExpiring, "TRUNCATE TABLE expiring",
-		insertExpiring+"(1)", loadExpiring, insertExpiring+"(1)", insertExpiring+"(3)", insertExpiring+"(2)")
+		insertExpiring+"(1)", strings.Replace(loadExpiring, "PARTITION 1, ", "", 1), insertExpiring+"(1)", insertExpiring+"(3)", insertExpiring+"(2)")
 	f.checkExpiringIDs(f.Nodes[0], "1\n2\n2\n3")
 }
 

@@ -19,6 +19,7 @@ func TestLoadRefusesCopiesOfShardThatDiffer(t *testing.T) {
 	for _, suffix := range []string{"", " SETTINGS allow_non_empty_tables = 1"} {
 		expectError(t, nodes[2], attachBackupOnCluster+suffix, errcode.BadArguments, "differ in the partition IDs '1', '2'")
 	}
+	expectError(t, nodes[2], attachBackupOnCluster+" PARTITION 3, PARTITION 4", errcode.NoSuchDataPart, "no rows in the partition IDs '4'")
 	expectResult(t, nodes[2], selectAllIDs, "")
 	runStatements(t, nodes[2], attachBackupOnCluster+" PARTITION 3") // A merge is no difference.
 	expectResult(t, nodes[2], selectAllIDs, "30, 31")

@@ -54,6 +54,9 @@ func (x *execution) loadBackup(ctx context.Context, table *schema.Table, stateme
 	if err == nil {
 		err = cmp.Or(replay.CheckBackupIsComplete(copies, expectedRowCount), replay.CheckBackupCopiesAgree(copies))
 	}
+	if err == nil && len(copies) == table.ShardCount { // Otherwise another shard can have the partition.
+		err = replay.CheckBackupHasPartitions(slices.Concat(copies...), request.LoadedPartitionIDs)
+	}
 	if err == nil && !request.AllowsNewerRows {
 		err = x.checkBackupTarget(ctx, table, nodes, slices.Concat(copies...), request)
 	}

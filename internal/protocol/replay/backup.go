@@ -68,6 +68,17 @@ func CheckBackupCopiesAgree(shards [][]BackupInspection) error {
 		"Keep the copy in shadow/ on only one node of each shard, or name only other partitions", FormatPartitionIDs(differingIDs))
 }
 
+// CheckBackupHasPartitions takes the copies of all shards. It refuses a named partition that none has, which would load nothing.
+func CheckBackupHasPartitions(copies []BackupInspection, partitionIDs []string) error {
+	absentIDs := slices.DeleteFunc(slices.Clone(partitionIDs), func(id string) bool {
+		return slices.ContainsFunc(copies, func(inspection BackupInspection) bool { return inspection.Contents[id].RowCount > 0 })
+	})
+	if len(absentIDs) == 0 {
+		return nil
+	}
+	return errcode.New(errcode.NoSuchDataPart, "nothing was loaded, because the backup has no rows in the partition IDs %s", FormatPartitionIDs(absentIDs))
+}
+
 // CheckBackupTarget takes inspections of all shards. It refuses a load that could undo a deliberate drop, because the table has
 // rows and the statement names no partition, and one that could double rewritten rows, because their partition has others.
 func CheckBackupTarget(inspections []BackupInspection, namesPartitions bool) error {
