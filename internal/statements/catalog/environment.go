@@ -7,6 +7,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"lodestone.example/lodestone.git/internal/foundation/fanout"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
@@ -25,6 +26,8 @@ type environment struct {
 	adopt        call[adoptRequest, adoptResponse]
 	relayRestore call[restoreRelayRequest, shard.RestoreResponse]
 	shareRestore call[struct{}, shard.RestoreResponse]
+	reportGroup  call[fanout.Request[struct{}], []*consensus.Report]
+	notifyGroup  call[fanout.Request[notifyRequest], []*struct{}]
 
 	// isSuspected reports whether a call to the node has failed recently.
 	isSuspected    func(nodeName string) bool
@@ -41,6 +44,9 @@ var (
 	notifyMethod  = peer.NewMethod[notifyRequest, struct{}]("catalog.notify")
 	confirmMethod = peer.NewMethod[struct{}, confirmation]("catalog.confirm")
 	adoptMethod   = peer.NewMethod[adoptRequest, adoptResponse]("catalog.adopt")
+
+	reportGroupMethod = peer.NewMethod[fanout.Request[struct{}], []*consensus.Report]("catalog.report_group")
+	notifyGroupMethod = peer.NewMethod[fanout.Request[notifyRequest], []*struct{}]("catalog.notify_group")
 )
 
 func (c *Catalog) registerHandlers(server *peer.Server) {
@@ -53,6 +59,8 @@ func (c *Catalog) registerHandlers(server *peer.Server) {
 	adoptMethod.Handle(server, c.handleAdopt)
 	restoreRelayMethod.Handle(server, c.handleRestoreRelay)
 	sharedRestoreMethod.Handle(server, c.handleSharedRestore)
+	reportGroupMethod.Handle(server, c.handleReportGroup)
+	notifyGroupMethod.Handle(server, c.handleNotifyGroup)
 }
 
 func newServerEnvironment(client *peer.Client) environment {
@@ -66,6 +74,8 @@ func newServerEnvironment(client *peer.Client) environment {
 		adopt:        bindClient(adoptMethod, client),
 		relayRestore: bindClient(restoreRelayMethod, client),
 		shareRestore: bindClient(sharedRestoreMethod, client),
+		reportGroup:  bindClient(reportGroupMethod, client),
+		notifyGroup:  bindClient(notifyGroupMethod, client),
 
 		isSuspected: client.IsSuspected, generateJitter: rand.N[time.Duration], generateID: rand.Uint64, generateUUID: uuid.NewString,
 	}

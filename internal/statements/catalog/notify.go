@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/fanout"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
-	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 )
 
@@ -49,27 +49,49 @@ func (c *Catalog) notifySelectedNodes(ctx context.Context, nodes []topology.Node
 	if history := c.current.Load().history; head.Index > 0 && history.Contains(head) && len(history[head.Index-1].Data) <= maximumNotifiedEntryBytes {
 		request.Entry = history[head.Index-1].Data
 	}
-	notify := func(ctx context.Context, nodeName string) error {
-		ctx, cancel := context.WithTimeout(ctx, notifyTimeout)
+	_, errs := c.newNotifyTree(request, waitForAll).CallAll(ctx, nodes)
+	return errs
+}
+
+func (c *Catalog) newNotifyTree(request *notifyRequest, waitForAll bool) fanout.Tree[struct{}] {
+	return fanout.Tree[struct{}]{
+		Timeout: notifyTimeout, IsSuspected: c.environment.isSuspected,
+		CallNode: func(ctx context.Context, nodeName string) (*struct{}, error) {
+			if waitForAll || !c.environment.isSuspected(nodeName) {
+				return c.environment.notify(ctx, nodeName, request)
+			}
+			return &struct{}{}, c.notifySuspectedNode(nodeName, request)
+		},
+		CallRelay: func(ctx context.Context, relayName string, nodeNames []string) (*[]*struct{}, error) {
+			return c.environment.notifyGroup(ctx, relayName, &fanout.Request[notifyRequest]{Nodes: nodeNames, Body: *request})
+		},
+	}
+}
+
+// notifySuspectedNode waits only briefly. The node may be back already, and if so, it answers at once.
+func (c *Catalog) notifySuspectedNode(nodeName string, request *notifyRequest) error {
+	answer := make(chan error, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(c.ctx, notifyTimeout)
 		defer cancel()
 		_, err := c.environment.notify(ctx, nodeName, request)
+		answer <- err
+	}()
+	select {
+	case err := <-answer:
 		return err
+	case <-time.After(notifyTimeout / 10):
+		return errNotAnswered
 	}
-	return wait.RunAll(maximumConcurrentCalls, len(nodes), func(index int) error {
-		name := nodes[index].Name
-		if waitForAll || !c.environment.isSuspected(name) {
-			return notify(ctx, name)
-		}
-		// The node may be back already. If so, it answers at once.
-		answer := make(chan error, 1)
-		go func() { answer <- notify(c.ctx, name) }()
-		select {
-		case err := <-answer:
-			return err
-		case <-time.After(notifyTimeout / 10):
-			return errNotAnswered
-		}
-	})
+}
+
+// handleNotifyGroup relays a notification. The group fetches a large entry from this node.
+func (c *Catalog) handleNotifyGroup(ctx context.Context, request *fanout.Request[notifyRequest]) (*[]*struct{}, error) {
+	notification := request.Body
+	if notification.Entry == nil && c.fetchThrough(ctx, notification.Source, notification.Head) == nil {
+		notification.Source = c.node.Name
+	}
+	return c.newNotifyTree(&notification, false).CallGroup(ctx, request.Nodes), nil
 }
 
 // publish notifies the nodes of head, and waits for two nodes of each of the first shardCount shards: a dropped table

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/fanout"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 )
@@ -77,12 +78,44 @@ type quorumTest func(consensus.Voters, []consensus.Report) bool
 
 func waitForAllReports(consensus.Voters, []consensus.Report) bool { return false }
 
+// requestReports uses isSufficient only among few nodes, such as the voters. Otherwise it waits for all.
+func (c *Catalog) requestReports(ctx context.Context, nodes []topology.Node, isSufficient func([]consensus.Report) bool) (reports []consensus.Report) {
+	tree := c.newReportTree()
+	if len(nodes) <= fanout.Width {
+		reports, _ = c.gatherReports(ctx, len(nodes), reportTimeout, func(ctx context.Context, index int) (*consensus.Report, error) {
+			return tree.CallNode(ctx, nodes[index].Name)
+		}, isSufficient)
+		return reports
+	}
+	responses, _ := tree.CallAll(ctx, nodes)
+	for _, report := range responses {
+		if report != nil {
+			reports = append(reports, *report)
+		}
+	}
+	return reports
+}
+
+func (c *Catalog) newReportTree() fanout.Tree[consensus.Report] {
+	return fanout.Tree[consensus.Report]{
+		Timeout: reportTimeout, IsSuspected: c.environment.isSuspected,
+		CallNode: func(ctx context.Context, nodeName string) (*consensus.Report, error) {
+			return c.environment.report(ctx, nodeName, &struct{}{})
+		},
+		CallRelay: func(ctx context.Context, relayName string, nodeNames []string) (*[]*consensus.Report, error) {
+			return c.environment.reportGroup(ctx, relayName, &fanout.Request[struct{}]{Nodes: nodeNames})
+		},
+	}
+}
+
+func (c *Catalog) handleReportGroup(ctx context.Context, request *fanout.Request[struct{}]) (*[]*consensus.Report, error) {
+	return c.newReportTree().CallGroup(ctx, request.Nodes), nil
+}
+
 // collectReports returns an observation without the witness. It installs the entries that the reporters have committed.
 func (c *Catalog) collectReports(ctx context.Context, nodes []topology.Node, hasQuorum quorumTest) (consensus.Observation, error) {
 	earlier := c.current.Load().history
-	reports, _ := c.gatherReports(ctx, len(nodes), reportTimeout, func(ctx context.Context, index int) (*consensus.Report, error) {
-		return c.environment.report(ctx, nodes[index].Name, &struct{}{})
-	}, func(reports []consensus.Report) bool {
+	reports := c.requestReports(ctx, nodes, func(reports []consensus.Report) bool {
 		isDiverged := func(report consensus.Report) bool { return earlier.Excludes(report.Position) }
 		return c.hasOwnReport(reports) && hasQuorum(earlier.GetVoters(), slices.DeleteFunc(slices.Clone(reports), isDiverged))
 	})

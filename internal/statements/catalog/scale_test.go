@@ -6,6 +6,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/fanout"
 )
 
 // peerLoad counts the calls among the nodes. A caller needs one connection for each node that it calls.
@@ -28,6 +30,25 @@ func (s script) measureLoad(run func()) peerLoad {
 	run()
 	s.delayRequest = nil
 	return load
+}
+
+// countMaxReceivers returns the most nodes that one node has called.
+func (l peerLoad) countMaxReceivers() (maxCount int) {
+	receiverCounts := map[*simulatedNode]int{}
+	for _, callers := range l.callers {
+		for caller := range callers {
+			receiverCounts[caller]++
+			maxCount = max(maxCount, receiverCounts[caller])
+		}
+	}
+	return maxCount
+}
+
+// checkHealth runs CheckHealth on n.
+func (s script) checkHealth(n *simulatedNode) (health Health) {
+	p := n.process
+	s.runUnlocked(func() { health = p.catalog.CheckHealth(p.ctx) })
+	return health
 }
 
 func (l peerLoad) summarize() (callCount, connectionCount, maxCallerCount int) {
@@ -63,7 +84,7 @@ func TestLoadGrowsWithNodeCount(t *testing.T) {
 	// The 15 voters call each other, whatever the size of the cluster.
 	const voterCount, voterCallCount, voterConnectionCount = 15, 5000, 15 * 15
 	const maxConnectionsPerNode = 6
-	maxCallsPerNode := map[string]int{"DDL": 10, "restore": 10, "cold start": 35} // With the periodic polls.
+	maxCallsPerNode := map[string]int{"DDL": 10, "status": 2, "restore": 10, "cold start": 35} // With the periodic polls.
 	for _, shardCount := range []int{10, 100} {
 		t.Run(fmt.Sprint(shardCount, "-shards"), func(t *testing.T) {
 			t.Parallel()
@@ -74,6 +95,11 @@ func TestLoadGrowsWithNodeCount(t *testing.T) {
 				s.runUnlocked(s.startNodes)
 				s.advanceClock(2 * statementTime)
 				loads["DDL"] = s.measureLoad(func() { s.mustExecute(s.nodes[len(s.nodes)-1], createKind) })
+				loads["status"] = s.measureLoad(func() {
+					if health := s.checkHealth(s.nodes[len(s.nodes)-1]); health.ReadError != nil || health.VerifiedCount != voterCount {
+						s.fail("the health is %+v, expected no error and %d verified voters", health, voterCount)
+					}
+				})
 				s.wipeRegistry()
 				loads["restore"] = s.measureLoad(s.restoreOnEveryNode)
 				s.wipeRegistry()
@@ -96,6 +122,10 @@ func TestLoadGrowsWithNodeCount(t *testing.T) {
 			for name, load := range loads {
 				callCount, connectionCount, maxCallerCount := load.summarize()
 				t.Logf("%s: %d calls, %d connections, at most %d callers of one node", name, callCount, connectionCount, maxCallerCount)
+				// A relay is also a node of its shard, and calls a voter.
+				if actual, expected := load.countMaxReceivers(), fanout.Width+nodeCount/fanout.Width+4; actual > expected {
+					t.Errorf("%s: one node calls %d others, expected at most %d", name, actual, expected)
+				}
 				if expected := voterCallCount + maxCallsPerNode[name]*nodeCount; callCount > expected {
 					t.Errorf("%s: %d calls, expected at most %d", name, callCount, expected)
 				}
@@ -107,5 +137,38 @@ func TestLoadGrowsWithNodeCount(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestStatementReachesAllNodesDespiteFailedRelays(t *testing.T) {
+	const shardCount = 40
+	result := runSimulation(t, *firstSeed, clusterSize{shardCount, shardCount}, profile{}, func(c *simulatedCluster) {
+		defer c.lock()()
+		s := script{c}
+		s.runUnlocked(s.startNodes)
+		s.advanceClock(2 * statementTime)
+		stoppedRelay, frozenRelay := s.nodes[fanout.Width], s.nodes[2*fanout.Width]
+		s.stopNodes(stoppedRelay)
+		s.delayRequest = func(_, target *simulatedNode, _ any) time.Duration {
+			if target == frozenRelay {
+				return time.Minute
+			}
+			return 0
+		}
+		const timeout = 4 * notifyTimeout
+		executed := s.nodes[0].process.startStatement(createKind, firstTable, timeout)
+		if s.advanceClock(timeout); !executed.hasSucceeded() {
+			s.fail("%s has not succeeded within %v: %v", executed.text, timeout, executed.err)
+		}
+		head := s.nodes[0].process.catalog.current.Load().history.GetHead()
+		for _, n := range s.nodes {
+			if n != stoppedRelay && n != frozenRelay && !n.process.catalog.current.Load().history.Contains(head) {
+				s.fail("%s lacks entry %s after the statement", n.Name, head)
+			}
+		}
+		s.delayRequest = nil
+	})
+	if result.failure != "" {
+		t.Fatal(result.failure)
 	}
 }

@@ -88,6 +88,7 @@ func (p *simulatedProcess) newEnvironment() environment {
 		notify: simulateMethod(p, (*Catalog).handleNotify), confirm: simulateMethod(p, (*Catalog).handleConfirm),
 		adopt: simulateMethod(p, (*Catalog).handleAdopt), relayRestore: simulateMethod(p, (*Catalog).handleRestoreRelay),
 		shareRestore: simulateMethod(p, (*Catalog).handleSharedRestore),
+		reportGroup:  simulateMethod(p, (*Catalog).handleReportGroup), notifyGroup: simulateMethod(p, (*Catalog).handleNotifyGroup),
 		isSuspected: func(nodeName string) bool {
 			defer p.lock()()
 			return time.Since(p.failedAt[nodeName]) < 3*time.Second

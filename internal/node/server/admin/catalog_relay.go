@@ -8,7 +8,7 @@ import (
 )
 
 // catalogProblemsTimeout exceeds the time for the reports of a collection and their relays.
-const catalogProblemsTimeout = 5 * reportTimeout / 2
+const catalogProblemsTimeout = 4 * reportTimeout
 
 // catalogProblemsMethod returns the problems of the catalog as a whole, which only a node with access to etcd can judge.
 var catalogProblemsMethod = peer.NewMethod[struct{}, []Problem]("admin.catalog_problems")

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/fanout"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/foundation/version"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
@@ -62,7 +63,25 @@ var reportMethod = peer.NewMethod[struct{}, nodeReport]("admin.report")
 // reportRelayMethod makes the receiver call reportMethod on the named replica of its shard.
 var reportRelayMethod = peer.NewMethod[string, nodeReport]("admin.relay_report")
 
+// reportGroupMethod makes the receiver a relay of newReportTree.
+var reportGroupMethod = peer.NewMethod[fanout.Request[struct{}], []*nodeReport]("admin.report_group")
+
+func newReportTree(peers *peer.Client) fanout.Tree[nodeReport] {
+	return fanout.Tree[nodeReport]{
+		Timeout: reportTimeout, IsSuspected: peers.IsSuspected,
+		CallNode: func(ctx context.Context, nodeName string) (*nodeReport, error) {
+			return reportMethod.Call(ctx, peers, nodeName, nil)
+		},
+		CallRelay: func(ctx context.Context, relayName string, nodeNames []string) (*[]*nodeReport, error) {
+			return reportGroupMethod.Call(ctx, peers, relayName, &fanout.Request[struct{}]{Nodes: nodeNames})
+		},
+	}
+}
+
 func handleReportRelays(server *peer.Server, peers *peer.Client, hasLinkTo func(nodeName string) bool) {
+	reportGroupMethod.Handle(server, func(ctx context.Context, request *fanout.Request[struct{}]) (*[]*nodeReport, error) {
+		return newReportTree(peers).CallGroup(ctx, request.Nodes), nil
+	})
 	reportRelayMethod.Handle(server, func(ctx context.Context, nodeName *string) (*nodeReport, error) {
 		if !hasLinkTo(*nodeName) { // A frozen node would cost a second reportTimeout.
 			return nil, fmt.Errorf("the relay has no link to %s", *nodeName)
@@ -195,19 +214,12 @@ func observeTables(listTables func() []tableIdentity, checkCatalog func(), fetch
 // collectReports returns a report for each node of cluster, by name. peers is the client of the node collectorName.
 func collectReports(ctx context.Context, peers *peer.Client, cluster *topology.Topology, collectorName string) map[string]*nodeReport {
 	nodes, reports := cluster.ListNodes(), map[string]*nodeReport{}
-	for _, node := range nodes {
-		reports[node.Name] = &nodeReport{}
-	}
-	errs := wait.RunAll(reportConcurrency, len(nodes), func(index int) error {
-		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-		defer cancel()
-		report, err := reportMethod.Call(ctx, peers, nodes[index].Name, nil)
-		if err != nil {
-			report = &nodeReport{Error: err.Error(), IsMismatched: errors.Is(err, peer.ErrRefused)}
+	responses, errs := newReportTree(peers).CallAll(ctx, nodes)
+	for index, node := range nodes {
+		if reports[node.Name] = responses[index]; errs[index] != nil {
+			reports[node.Name] = &nodeReport{Error: errs[index].Error(), IsMismatched: errors.Is(errs[index], peer.ErrRefused)}
 		}
-		*reports[nodes[index].Name] = *report
-		return err
-	})
+	}
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	wait.RunAll(reportConcurrency, len(nodes), func(index int) error {

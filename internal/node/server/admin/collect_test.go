@@ -3,8 +3,10 @@ package admin
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/foundation/fanout"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/peer/peertest"
@@ -60,5 +62,39 @@ func TestStatusRepeatsReportsOnlyAfterChangeOfTables(t *testing.T) {
 		if fetchCount != expectedCount {
 			t.Errorf("%d collections of reports, expected %d", fetchCount, expectedCount)
 		}
+	}
+}
+
+func TestReportsOfLargeCluster(t *testing.T) {
+	const shardCount = 40
+	stoppedRelay := fanout.Width
+	for name, hasRelays := range map[string]bool{"relays": true, "previous release": false} {
+		t.Run(name, func(t *testing.T) {
+			network := peertest.Start(t, shardCount)
+			nodes := network.Topology.ListNodes()
+			var relayedCount atomic.Int64
+			for _, node := range nodes {
+				server := network.Servers[node.Name]
+				reportMethod.Handle(server, func(context.Context, *struct{}) (*nodeReport, error) { return &nodeReport{Version: node.Name}, nil })
+				if hasRelays {
+					reportGroupMethod.Handle(server, func(ctx context.Context, request *fanout.Request[struct{}]) (*[]*nodeReport, error) {
+						relayedCount.Add(int64(len(request.Nodes)))
+						return newReportTree(network.Clients[node.Name]).CallGroup(ctx, request.Nodes), nil
+					})
+				}
+			}
+			network.Servers[nodes[stoppedRelay].Name].Close()
+			reports := collectReports(t.Context(), network.Clients["s1r1"], network.Topology, "s1r1")
+			for index, node := range nodes {
+				if report := reports[node.Name]; index == stoppedRelay {
+					require.Contains(t, report.Error, "connection refused")
+				} else if report.Version != node.Name || report.Error != "" || report.LinkError != "" {
+					t.Errorf("the report of %s is %+v, expected its own without an error", node.Name, report)
+				}
+			}
+			if expected := int64(len(nodes) - fanout.Width); hasRelays && relayedCount.Load() != expected {
+				t.Errorf("%d nodes were called through a relay, expected %d", relayedCount.Load(), expected)
+			}
+		})
 	}
 }
