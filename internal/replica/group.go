@@ -111,7 +111,8 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 		PreferredLeader: g.id.GetPreferredLeader(),
 		IsEtcdExternal:  h.config.Topology.IsEtcdExternal,
 		ManualRestore:   h.config.ManualRestore, Limits: h.config.Limits, Blocks: groupJournal.GetCachedIndex(), Random: rand.Uint64,
-		FormatVersion: h.GetFormatVersion,
+		MaxBlockedJitter: time.Duration(len(h.config.Topology.Shards)-1) * blockedJitterPerShard,
+		FormatVersion:    h.GetFormatVersion,
 	}, disk, h.readClock())
 	recoveryConfig := createRecoveryConfig(g)
 	g.salvager, g.backups = recovery.NewSalvager(recoveryConfig), recovery.NewBackups(recoveryConfig)

@@ -17,6 +17,8 @@ const (
 	// damageLifetimePerShard lengthens that for a check that has found the registry unusable. After a wipe or a rollback
 	// every shard gets that result, and their checks must leave etcd the capacity for the restore.
 	damageLifetimePerShard = 10 * time.Millisecond
+	// blockedJitterPerShard bounds the rate of the campaigns of all shards in the same way, while they wait for an operator.
+	blockedJitterPerShard = 50 * time.Millisecond
 )
 
 // registryFault is a state of the registry that a slow node or link cannot imitate. A higher value is worse.

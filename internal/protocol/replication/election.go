@@ -351,7 +351,7 @@ func (g *Group) decide(reports [replicaCount]*Report) (decision Decision, mayPro
 	}
 	g.election.blockingReason, g.election.waitingFor = decision.BlockingReason, decision.WaitingFor
 	if decision.BlockingReason != "" {
-		g.abandonCandidacy(blockedRetryDelay)
+		g.abandonCandidacy(g.getBlockedDelay())
 		return decision, false
 	}
 	isBehind := reports[g.config.Replica].Last != reports[decision.Replica].Last
@@ -360,6 +360,14 @@ func (g *Group) decide(reports [replicaCount]*Report) (decision Decision, mayPro
 		return decision, false
 	}
 	return decision, true
+}
+
+// getBlockedDelay returns the time until a blocked campaign is repeated. A command or a change of the peers ends it sooner.
+func (g *Group) getBlockedDelay() time.Duration {
+	if g.candidacy.command != nil || g.config.MaxBlockedJitter == 0 {
+		return blockedRetryDelay
+	}
+	return blockedRetryDelay + time.Duration(g.config.Random()%uint64(g.config.MaxBlockedJitter))
 }
 
 // claimEpoch fences the previous leader and picks one winner among concurrent candidates. The guard

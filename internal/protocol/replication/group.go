@@ -56,6 +56,8 @@ type Config struct {
 	Process         manifest.ProcessID
 	DiskID          uint64
 	PreferredLeader int
+	// MaxBlockedJitter bounds a random delay of the next campaign of a group that waits for an operator. Each one reads the registry.
+	MaxBlockedJitter time.Duration
 	// ManualRestore reserves the republication of a registry for an operator's command.
 	ManualRestore  bool
 	IsEtcdExternal bool // See topology.Topology.

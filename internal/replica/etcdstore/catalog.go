@@ -52,7 +52,7 @@ func (s *Store) ReplaceWitness(ctx context.Context, clusterID string, previous r
 		conditions = append(conditions, clientv3.Compare(clientv3.Version(key), "=", previous.Stamp.Version))
 		conditions = append(conditions, compareWitnessValue(key, previous.Value)...)
 	}
-	response, err := callMember(ctx, s, readBytes, 0, func(ctx context.Context, member int) (*clientv3.TxnResponse, error) {
+	response, err := callMember(ctx, s, s.getReadDelay(), 0, func(ctx context.Context, member int) (*clientv3.TxnResponse, error) {
 		return s.members[member].Txn(ctx).If(conditions...).Then(clientv3.OpPut(key, string(value))).Commit()
 	})
 	if err != nil || !response.Succeeded {
@@ -72,7 +72,7 @@ func (s *Store) ReplaceWitness(ctx context.Context, clusterID string, previous r
 func (s *Store) ListTables(ctx context.Context) (tableUUIDs []string, err error) {
 	prefix := GetClusterPrefix(s.cluster) + "tables/"
 	for start := prefix; ; {
-		response, err := callMember(ctx, s, readBytes, 0, func(ctx context.Context, member int) (*clientv3.GetResponse, error) {
+		response, err := callMember(ctx, s, s.getReadDelay(), 0, func(ctx context.Context, member int) (*clientv3.GetResponse, error) {
 			return s.members[member].Get(ctx, start, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(1), clientv3.WithKeysOnly())
 		})
 		if err != nil || len(response.Kvs) == 0 {

@@ -22,7 +22,7 @@ func (s *Store) ReadHeads(ctx context.Context, groups []manifest.GroupID) ([]reg
 			reads = append(reads, clientv3.OpGet(GetGroupPrefix(s.cluster, group)+registry.HeadKey))
 		}
 		s.reads.Inc()
-		response, err := callMember(ctx, s, readBytes, 0, func(ctx context.Context, member int) (*clientv3.TxnResponse, error) {
+		response, err := callMember(ctx, s, s.getReadDelay(), 0, func(ctx context.Context, member int) (*clientv3.TxnResponse, error) {
 			return s.members[member].Txn(ctx).Then(reads...).Commit()
 		})
 		if err != nil {

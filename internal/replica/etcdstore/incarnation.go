@@ -40,7 +40,7 @@ func (s *Store) GetIncarnationKeys(clusterID string, shard int) IncarnationKeys 
 
 // ReadRegistrations returns the registrations by node name.
 func (k IncarnationKeys) ReadRegistrations(ctx context.Context, attempt int) (map[string]Registration, error) {
-	member, timeout := k.store.chooseMember(ctx, timeoutBytesPerSecond, attempt)
+	member, timeout := k.store.chooseMember(ctx, k.store.getReadDelay(), attempt)
 	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), timeout)
 	defer cancel()
 	response, err := k.store.members[member].Get(ctx, k.prefix, clientv3.WithPrefix())

@@ -12,7 +12,7 @@ import (
 
 // readKey is a linearizable read. It returns nil if key is absent, and the header of the response.
 func (s *Store) readKey(ctx context.Context, key string, attempt int) (stored *mvccpb.KeyValue, header *etcdserverpb.ResponseHeader, err error) {
-	response, err := callMember(ctx, s, readBytes, attempt, func(ctx context.Context, member int) (*clientv3.GetResponse, error) {
+	response, err := callMember(ctx, s, s.getReadDelay(), attempt, func(ctx context.Context, member int) (*clientv3.GetResponse, error) {
 		return s.members[member].Get(ctx, key)
 	})
 	if err != nil {
@@ -30,7 +30,7 @@ func (s *Store) swapKey(ctx context.Context, key string, expected *mvccpb.KeyVal
 	if expected != nil {
 		expectedValue = append([]byte{}, expected.Value...) // An empty value arrives as nil.
 	}
-	_, err := callMember(ctx, s, readBytes, attempt, func(ctx context.Context, member int) (*clientv3.TxnResponse, error) {
+	_, err := callMember(ctx, s, s.getReadDelay(), attempt, func(ctx context.Context, member int) (*clientv3.TxnResponse, error) {
 		return s.members[member].Txn(ctx).If(compareValue(key, expectedValue)).Then(clientv3.OpPut(key, string(value))).Commit()
 	})
 	return err

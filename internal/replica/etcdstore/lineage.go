@@ -20,10 +20,10 @@ const (
 	// minRaftIndex is the least number of entries without a write (restarts, elections, failed transactions) that a
 	// restored etcd must log before its first check for the restore to be missed. Each later revision adds one.
 	minRaftIndex = 1024
-	// The shards share paddingConcurrency requests that advance a Raft index below minRaftIndex. A node sends at least
-	// minPaddingConcurrency, because it can be the only one.
-	paddingConcurrency    = 128
-	minPaddingConcurrency = 16
+	// The shards share paddingConcurrency requests that advance a Raft index below minRaftIndex. A node can be the only
+	// one, so it doubles a smaller share in each round, up to lonePaddingConcurrency.
+	paddingConcurrency     = 128
+	lonePaddingConcurrency = 16
 )
 
 // lineageRecord is the value of lineageKey.
@@ -91,7 +91,7 @@ func (s *Store) runLineageCheck(check, previous *lineageCheck) {
 // verifyLineage returns the stored lineage, after replacing a record that is absent, damaged, revoked or from another Raft log.
 func (s *Store) verifyLineage(ctx context.Context, attempt int) (uint64, error) {
 	key := GetClusterPrefix(s.cluster) + lineageKey
-	for {
+	for paddingCount := max(1, paddingConcurrency/s.shardCount); ; {
 		status, err := s.readStatus(ctx, attempt)
 		if err != nil {
 			return 0, err
@@ -121,7 +121,8 @@ func (s *Store) verifyLineage(ctx context.Context, attempt int) (uint64, error) 
 		case decodeError == nil: // Entries without a write could make the record match again, so it is erased first.
 			err = s.swapKey(ctx, key, stored, nil, attempt)
 		default:
-			err = s.padRaftLog(ctx, key+"/padding", attempt)
+			err = s.padRaftLog(ctx, key+"/padding", paddingCount, attempt)
+			paddingCount = max(paddingCount, min(2*paddingCount, lonePaddingConcurrency))
 		}
 		if err != nil {
 			return 0, err
@@ -130,17 +131,16 @@ func (s *Store) verifyLineage(ctx context.Context, attempt int) (uint64, error) 
 }
 
 func (s *Store) readStatus(ctx context.Context, attempt int) (*etcdserverpb.StatusResponse, error) {
-	return callMember(ctx, s, readBytes, attempt, func(ctx context.Context, member int) (*etcdserverpb.StatusResponse, error) {
+	return callMember(ctx, s, s.getReadDelay(), attempt, func(ctx context.Context, member int) (*etcdserverpb.StatusResponse, error) {
 		return etcdserverpb.NewMaintenanceClient(singleAttemptConnection{s.connections[member]}).
 			Status(ctx, &etcdserverpb.StatusRequest{}, grpc.WaitForReady(true))
 	})
 }
 
-// padRaftLog appends entries to etcd's Raft log that write key. Each advances the revision too, so they
+// padRaftLog appends count entries to etcd's Raft log that write key. Each advances the revision too, so they
 // cannot hide a restore from another cluster on the same etcd.
-func (s *Store) padRaftLog(ctx context.Context, key string, attempt int) error {
-	count := max(minPaddingConcurrency, paddingConcurrency/s.shardCount)
-	_, err := callMember(ctx, s, readBytes, attempt, func(ctx context.Context, member int) (struct{}, error) {
+func (s *Store) padRaftLog(ctx context.Context, key string, count, attempt int) error {
+	_, err := callMember(ctx, s, s.getReadDelay(), attempt, func(ctx context.Context, member int) (struct{}, error) {
 		return struct{}{}, cmp.Or(wait.RunAll(count, count, func(int) error {
 			_, err := s.members[member].Put(ctx, key, "")
 			return err

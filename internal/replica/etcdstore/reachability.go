@@ -12,7 +12,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
-	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 )
@@ -53,7 +52,7 @@ func (s *Store) CheckReachability(ctx context.Context) (err error) {
 	results := make(chan error, len(s.members))
 	for member := range s.members {
 		go func() {
-			if member != memberInUse && !wait.Sleep(ctx, hedgeDelay) {
+			if member != memberInUse && !s.waitForHedge(ctx, member, memberInUse, hedgeDelay) {
 				results <- ctx.Err()
 				return
 			}
@@ -76,7 +75,9 @@ func (s *Store) CountDelayedReads() uint64 { return s.delayedReadCount.Load() }
 func (s *Store) checkMember(ctx context.Context, member, refusedTickLimit, silentTickLimit int) error {
 	key := GetClusterPrefix(s.cluster)
 	pending, previousBytes := s.startLinearizableRead(ctx, member, key), s.meter.GetReceivedBytes(s.addresses[member])
-	firstRefusalTick, lastByteTick, nextProbeTick := maxReachabilityTicks, 0, firstProbeTick
+	firstRefusalTick, lastByteTick := maxReachabilityTicks, 0
+	// A read that only waits behind those of other shards needs no probe. The answer to one must still precede silentTickLimit.
+	nextProbeTick := max(firstProbeTick, min(int(s.getQueueDelay()/reachabilityTickInterval), silentTickLimit/2))
 	var pendingProbe <-chan error
 	for tick, probeCount := 0, 0; tick < maxReachabilityTicks; {
 		select {

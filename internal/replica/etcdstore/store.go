@@ -76,6 +76,7 @@ type Store struct {
 	addresses   []string // Of the members, as meter knows them.
 	meter       *traffic.Meter
 	pace        *rate.Limiter
+	speculation *rate.Limiter // See newSpeculationBudget.
 
 	transactions, writtenBytes *prometheus.CounterVec
 	reads                      prometheus.Counter
@@ -109,7 +110,7 @@ func New(client *clientv3.Client, cluster string, shardCount int, metrics promet
 	factory := promauto.With(metrics)
 	s := &Store{
 		client: client, cluster: cluster, shardCount: shardCount, meter: traffic.FromContext(client.Ctx()),
-		pace: rate.NewLimiter(rate.Limit(restoreBytesPerSecond/shardCount), unpacedBytes),
+		pace: rate.NewLimiter(rate.Limit(restoreBytesPerSecond/shardCount), unpacedBytes), speculation: newSpeculationBudget(shardCount),
 		transactions: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "lodestone_registry_transactions_total", Help: "Attempts to write to the registry.",
 		}, []string{"operation"}),
@@ -175,26 +176,28 @@ func (s *Store) Execute(ctx context.Context, group manifest.GroupID, transaction
 }
 
 func (s *Store) readGroup(ctx context.Context, group manifest.GroupID, attempt int) (registry.Result, error) {
-	return callMember(ctx, s, readBytes, attempt, func(ctx context.Context, member int) (registry.Result, error) {
+	return callMember(ctx, s, s.getReadDelay(), attempt, func(ctx context.Context, member int) (registry.Result, error) {
 		return readAll(ctx, s.members[member], GetGroupPrefix(s.cluster, group))
 	})
 }
 
 // send makes one call to etcd, and returns a result for each of requests.
 func (s *Store) send(ctx context.Context, requests []request, attempt int) ([]registry.Result, error) {
-	sizeBytes := 0
+	var delay time.Duration
 	for _, request := range requests {
-		sizeBytes += request.transaction.SizeBytes()
+		if delay += getTransferTime(request.transaction.SizeBytes()); request.transaction.Purpose == registry.PurposeRestore {
+			delay += s.getQueueDelay()
+		}
 	}
-	return callMember(ctx, s, sizeBytes, attempt, func(ctx context.Context, member int) ([]registry.Result, error) {
+	return callMember(ctx, s, delay, attempt, func(ctx context.Context, member int) ([]registry.Result, error) {
 		return runRequests(ctx, s.members[member], requests)
 	})
 }
 
-// callMember runs call, which transfers about sizeBytes, on the member in use. Its timeout starts again while the
+// callMember runs call on the member in use. Its timeout includes extraTime, and starts again while the
 // member keeps sending, because the response can be large, or queued behind a large one. etcd ends a call that hangs.
-func callMember[T any](ctx context.Context, s *Store, sizeBytes, attempt int, call func(ctx context.Context, member int) (T, error)) (T, error) {
-	member, timeout := s.chooseMember(ctx, sizeBytes, attempt)
+func callMember[T any](ctx context.Context, s *Store, extraTime time.Duration, attempt int, call func(ctx context.Context, member int) (T, error)) (T, error) {
+	member, timeout := s.chooseMember(ctx, extraTime, attempt)
 	callContext, cancel := s.meter.WithIdleTimeout(clientv3.WithRequireLeader(ctx), s.addresses[member], timeout)
 	defer cancel()
 	start := time.Now()
@@ -236,33 +239,43 @@ func (s *Store) isMemberUnconfirmed() bool {
 }
 
 // skipUnresponsiveMembers moves on to the next member that answers at all. During an election every member fails
-// in turn, and a retry would otherwise return to the dead or frozen leader with a longer timeout.
+// in turn, and a retry would otherwise return to the dead or frozen leader with a longer timeout. Without a budget for
+// its probe, a member is used unprobed.
 func (s *Store) skipUnresponsiveMembers(ctx context.Context) {
 	s.mutex.Lock()
 	first, timeout := s.member, probeTimeout+s.latency
 	s.mutex.Unlock()
 	for offset := range s.members {
 		member := (first + offset) % len(s.members)
+		if !s.allowProbe(member) {
+			s.replaceMember(first, member)
+			return
+		}
 		probeContext, cancel := context.WithTimeout(ctx, timeout)
 		_, err := s.members[member].Get(probeContext, GetClusterPrefix(s.cluster), clientv3.WithSerializable())
 		if cancel(); err == nil {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			if s.member == first {
-				s.member = member
-			}
+			s.replaceMember(first, member)
 			return
 		}
 	}
 }
 
-func (s *Store) chooseMember(ctx context.Context, sizeBytes, attempt int) (member int, timeout time.Duration) {
+// replaceMember has no effect if another request has already left previous.
+func (s *Store) replaceMember(previous, member int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.member == previous {
+		s.member = member
+	}
+}
+
+func (s *Store) chooseMember(ctx context.Context, extraTime time.Duration, attempt int) (member int, timeout time.Duration) {
 	if attempt > 0 || s.isMemberUnconfirmed() {
 		s.skipUnresponsiveMembers(ctx)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	timeout = max(minTimeout, latencyFactor*s.latency) + time.Duration(sizeBytes)*time.Second/timeoutBytesPerSecond
+	timeout = max(minTimeout, latencyFactor*s.latency) + extraTime
 	return s.member, min(timeout+timeout*time.Duration(min(attempt, maxAttempt))/2, maxTimeout)
 }
 
