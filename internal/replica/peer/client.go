@@ -22,6 +22,8 @@ const (
 	suspicionDuration = 3 * time.Second
 	// A pooled connection is closed after between one and two sweep intervals without use.
 	idleSweepInterval = 15 * time.Second
+	// The last one to a node lasts as long as a session, so that a periodic query needs no handshake for each shard.
+	lastConnectionSweepCount = int(sessionIdleTimeout / idleSweepInterval)
 )
 
 // ClientConfig configures a Client.
@@ -217,7 +219,11 @@ func (c *Client) closeUnusedConnections() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, node := range c.nodes {
-		c.closeIdle(node, node.unusedCount)
+		count := node.unusedCount
+		if node.sweepsSinceRelease++; count > 0 && count == len(node.idle) && node.sweepsSinceRelease <= lastConnectionSweepCount {
+			count--
+		}
+		c.closeIdle(node, count)
 		node.retireIdleSession(sessionIdleTimeout)
 	}
 }

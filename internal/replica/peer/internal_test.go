@@ -44,11 +44,19 @@ func TestOnlyUnusedConnectionsExpire(t *testing.T) {
 			}
 		}
 	}
-	for _, concurrentCount := range []int{5, 2, 2, 0} {
+	for _, concurrentCount := range []int{5, 2, 2} {
 		runCalls(concurrentCount)
 		if client.closeUnusedConnections(); client.idleCount != concurrentCount {
 			t.Fatalf("%d idle connections after a sweep, expected %d", client.idleCount, concurrentCount)
 		}
+	}
+	for sweepCount := 2; sweepCount <= lastConnectionSweepCount; sweepCount++ {
+		if client.closeUnusedConnections(); client.idleCount != 1 {
+			t.Fatalf("%d idle connections after %d sweeps, expected the last one", client.idleCount, sweepCount)
+		}
+	}
+	if client.closeUnusedConnections(); client.idleCount != 0 {
+		t.Fatalf("%d idle connections after %v, expected 0", client.idleCount, sessionIdleTimeout)
 	}
 }
 

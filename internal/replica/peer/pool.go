@@ -19,6 +19,8 @@ type connectionPool struct {
 	idle []*connection
 	// unusedCount is the number of connections at the bottom of idle that were not used since the last sweep.
 	unusedCount int
+	// sweepsSinceRelease counts the sweeps since a connection last entered idle.
+	sweepsSinceRelease int
 	// waiters is the queue for the next new or released connection. It is empty unless idle is.
 	waiters        []chan acquisition
 	handshakeCount int
@@ -145,7 +147,7 @@ func (c *Client) releaseConnection(nodeName string, released *connection) {
 		_ = released.transport.Close()
 		return
 	}
-	node.idle = append(node.idle, released)
+	node.idle, node.sweepsSinceRelease = append(node.idle, released), 0
 	c.idleCount++
 }
 

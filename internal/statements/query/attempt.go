@@ -329,7 +329,7 @@ func (a *attempt) getProgressAge() time.Duration {
 func (a *attempt) isStalled() bool {
 	t := a.target
 	// A heavy query can itself pause its node, so a silence also has to outlast the work that another replica would repeat.
-	if silence := a.getHeartbeatAge(); silence >= t.timing.unresponsiveDelay {
+	if silence := a.getHeartbeatAge(); silence >= t.getUnresponsiveDelay() {
 		return 2*silence >= time.Since(a.startTime)
 	}
 	a.mutex.Lock()
@@ -339,7 +339,7 @@ func (a *attempt) isStalled() bool {
 	case a.isDelivering:
 		return false
 	case !a.status.IsStarted:
-		return time.Since(a.lastProgressTime) >= t.timing.unresponsiveDelay
+		return time.Since(a.lastProgressTime) >= t.getUnresponsiveDelay()
 	case median > 0 && !a.hasWaited && len(t.running) == 1 && time.Since(a.startTime) >= t.getStragglerDelay(median, a.status):
 		return true
 	}

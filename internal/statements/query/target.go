@@ -43,6 +43,15 @@ var defaultTiming = timing{
 	leaseTimeout: 30 * time.Second,
 }
 
+// queueDelayPerTarget is the time for which the handshake and the messages of one target can delay those of the others.
+const queueDelayPerTarget = 2 * time.Millisecond
+
+// getUnresponsiveDelay allows for this node's own work on the other targets. Otherwise a query over hundreds of shards
+// would start further attempts for all of them at the moment when this node is busiest.
+func (d *distribution) getUnresponsiveDelay() time.Duration {
+	return d.timing.unresponsiveDelay + time.Duration(d.targetCount-1)*queueDelayPerTarget
+}
+
 // stragglerFactor is how many times longer than the median shard, plus stallDelay, a replica may take.
 const stragglerFactor = 4
 
@@ -179,7 +188,7 @@ func (t *target) startIfNeeded(ctx context.Context) {
 		if !a.isStalled() {
 			return
 		}
-		if a.getHeartbeatAge() < t.timing.unresponsiveDelay {
+		if a.getHeartbeatAge() < t.getUnresponsiveDelay() {
 			isAnswering = isAnswering || a.getProgressAge() < t.timing.fallbackDelay
 		} else if a.pollStatus().IsStarted {
 			lostCount++
@@ -207,7 +216,7 @@ func (t *target) startIfNeeded(ctx context.Context) {
 // pollAttempt charges the statement for the rows that a has read, and ends a if it is silent for too long.
 func (t *target) pollAttempt(a *attempt) error {
 	status := a.pollStatus()
-	if silence := a.getHeartbeatAge(); silence >= t.timing.unresponsiveDelay {
+	if silence := a.getHeartbeatAge(); silence >= t.getUnresponsiveDelay() {
 		t.unresponsiveSince.Store(a.nodeName, time.Now())
 		if silence >= t.timing.heartbeatTimeout {
 			a.cancel(errcode.New(errcode.NetworkError, "%w for %v", errHeartbeatTimeout, t.timing.heartbeatTimeout))
