@@ -429,7 +429,7 @@ var mutations = []mutation{
 		"protocol/inventory/reconcile.go", "case !isLogged && len(r.local.missing) > 0:", "case false:",
 	}}},
 	{"staged-is-held-after-void", "refused-replay-is-last-copy", "until r2 holds a file", []edit{{
-		"protocol/inventory/reconcile.go", "|| r.hasVoidedRowsOf(indexed)", "",
+		"protocol/inventory/reconcile.go", "|| r.hasVoidAfter(indexed)", "",
 	}}},
 	{"replay-batch-has-id-once", "replay-of-two-conflicts", notInSync, []edit{{"protocol/replay/replay.go", "hasID[id] = true", ""}}},
 

@@ -107,6 +107,33 @@ func TestLateStagedFileCompletesMergedPart(t *testing.T) {
 	}
 }
 
+// The name of a staged file has only its first block ID. Block 5 of partition b is voided, and the file can have its rows too.
+func TestStagedFileOfRefusedReplayGoesToSalvageAfterLaterVoid(t *testing.T) {
+	entries := manifesttest.CreateEntries()
+	state := manifesttest.ApplyEntries(entries)
+	refused := StagedFile{Ticket: manifest.Ticket{Epoch: state.Head.Position.Epoch, Sequence: 99}, Partition: "b", RowCount: 1}
+	state.TicketFloor = refused.Ticket.Sequence + 1
+	for name, test := range map[string]struct {
+		firstBlockIndexes []uint64
+		expectedCount     int
+	}{
+		"first block logged before the void": {[]uint64{4}, 1},
+		"first block logged after the void":  {[]uint64{state.VoidedAt + 1}, 0},
+		"first block never logged":           {nil, 0},
+	} {
+		held := New([]File{GetFile(state, "b", state.Partitions["b"].Parts[0])}, []StagedFile{refused})
+		held.Reconcile(state, Conditions{IsCaughtUp: true, FindBlockWrites: func(schema.BlockID) (writes []manifest.BlockWrite, _ error) {
+			for _, index := range test.firstBlockIndexes {
+				writes = append(writes, manifest.BlockWrite{Position: manifest.Position{Epoch: state.GetEpoch(index), Index: index}, Partitions: []string{"b"}})
+			}
+			return writes, nil
+		}})
+		if actions := held.TakeActions(); len(actions.Unlogged) != test.expectedCount || len(actions.Remove) != 1-test.expectedCount {
+			t.Errorf("%s: actions %+v, expected %d of 1 files for salvage", name, actions, test.expectedCount)
+		}
+	}
+}
+
 // A merge on an abandoned branch has joined block 4 of part a_3_4 with part a_5_5.
 func TestOrphanStaysWhileItsRowsAreMissing(t *testing.T) {
 	entries := manifesttest.CreateEntries()

@@ -282,7 +282,7 @@ func (r *reconciliation) expireStaged() (hasActivated bool) {
 		case staged.Ticket.Epoch < r.state.RebuiltIn:
 			// The journals that could tell whether it was saved are lost.
 			r.actions.OnlyStaged = append(r.actions.OnlyStaged, staged.FileName())
-		case !isLogged && (staged.Ticket.Epoch < r.state.ForcedIn || r.hasVoidedRowsOf(indexed)):
+		case !isLogged && (staged.Ticket.Epoch < r.state.ForcedIn || r.hasVoidAfter(indexed)):
 			r.actions.Unlogged = append(r.actions.Unlogged, staged.FileName())
 		case !isLogged && len(r.local.missing) > 0:
 			return false // A refused replay or retry can have the last copy of the missing rows.
@@ -294,10 +294,11 @@ func (r *reconciliation) expireStaged() (hasActivated bool) {
 	return hasActivated
 }
 
-// hasVoidedRowsOf reports whether a void has removed the rows of one of writes from the partition.
-func (r *reconciliation) hasVoidedRowsOf(writes []manifest.BlockWrite) bool {
-	return slices.ContainsFunc(writes, func(write manifest.BlockWrite) bool {
-		return slices.Contains(write.Partitions, r.expected.ID) && r.hasVoidWithin(cmp.Or(write.MinIndex, write.Position.Index), write.Position.Index)
+// hasVoidAfter reports whether the partition has voided rows, and the last void follows one of writes. Those are the records of
+// the first block ID of a staged file. Its name lacks the other IDs, so only salvage can tell whether it has voided rows.
+func (r *reconciliation) hasVoidAfter(writes []manifest.BlockWrite) bool {
+	return r.hasVoidWithin(0, r.state.VoidedAt) && slices.ContainsFunc(writes, func(write manifest.BlockWrite) bool {
+		return cmp.Or(write.MinIndex, write.Position.Index) < r.state.VoidedAt
 	})
 }
 

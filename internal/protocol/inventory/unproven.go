@@ -134,14 +134,12 @@ func ListPartialAfterVoid(state *manifest.Manifest, losses []Loss) []UnprovenPar
 }
 
 // findSiblingRange returns the block numbers at which target can have the inserts that source has at rows. The parts of one
-// attempt share a block number. A retry writes a dropped or voided partition again, at a later one.
+// attempt share a block number. A retry or a backup writes a dropped, expired or voided partition again, at a later one.
 func findSiblingRange(source, target *manifest.Partition, rows manifest.Range) manifest.Range {
 	for _, tombstone := range source.Tombstones {
-		if !tombstone.IsExpired {
-			rows.Min = min(rows.Min, tombstone.Min)
-		}
+		rows.Min = min(rows.Min, tombstone.Min)
 	}
-	if slices.ContainsFunc(target.Tombstones, func(t manifest.Tombstone) bool { return !t.IsExpired && t.Min <= rows.Max && rows.Min <= t.Max }) {
+	if slices.ContainsFunc(target.Tombstones, func(t manifest.Tombstone) bool { return t.Min <= rows.Max && rows.Min <= t.Max }) {
 		rows.Max = math.MaxUint64
 	}
 	return rows

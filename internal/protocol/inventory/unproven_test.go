@@ -40,16 +40,18 @@ func TestVoidListsOnlyPartsThatShareLostBlockNumbers(t *testing.T) {
 	}
 }
 
-// An insert was at block 2 of both partitions. Partition a was dropped, and a retry has written it again at block 6.
+// An insert was at block 2 of both partitions. Partition a was dropped or has expired, and a retry or a backup has written it again at block 6.
 func TestVoidListsPartitionsOfRetryAfterDrop(t *testing.T) {
 	state := manifest.New()
 	retried := inventory.MissingPart{Partition: "a", Part: manifest.Part{Min: 6, Max: 6}}
 	original := inventory.MissingPart{Partition: "b", Part: manifest.Part{Min: 2, Max: 2}}
 	state.EnsurePartition("a").Parts, state.EnsurePartition("b").Parts = []manifest.Part{retried.Part}, []manifest.Part{original.Part}
-	state.Partitions["a"].Tombstones = []manifest.Tombstone{{Min: 1, Max: 4}}
-	for lost, expectedName := range map[inventory.MissingPart]string{retried: "b_2_2_0", original: "a_6_6_0"} {
-		if names := listUnprovenNames(inventory.ListPartialAfterVoid(state, []inventory.Loss{{MissingPart: lost}})); !slices.Equal(names, []string{expectedName}) {
-			t.Errorf("loss in partition %s: parts %q, expected %s", lost.Partition, names, expectedName)
+	for _, isExpired := range []bool{false, true} {
+		state.Partitions["a"].Tombstones = []manifest.Tombstone{{Min: 1, Max: 4, IsExpired: isExpired}}
+		for lost, expectedName := range map[inventory.MissingPart]string{retried: "b_2_2_0", original: "a_6_6_0"} {
+			if names := listUnprovenNames(inventory.ListPartialAfterVoid(state, []inventory.Loss{{MissingPart: lost}})); !slices.Equal(names, []string{expectedName}) {
+				t.Errorf("loss in partition %s, isExpired %t: parts %q, expected %s", lost.Partition, isExpired, names, expectedName)
+			}
 		}
 	}
 }
