@@ -196,7 +196,7 @@ func (s *restoreSummary) describeGroup(group admin.GroupRestore) (lines []string
 		for _, rows := range report.Unproven {
 			addLoss(fmt.Sprintf("Unproven (%s), because rows of partition %s %s", rows.Decision, rows.PartitionID, rows.Reason), rows.RowCount, rows.Parts)
 		}
-		addLoss(s.selectText("Held, see `lodestone salvage list`", "Only staged, and can be held for `lodestone salvage`"), report.HeldRowCount, report.HeldFiles)
+		addLoss(s.selectText("Files with held inserts, see `lodestone salvage list`", "Only staged, and can be held for `lodestone salvage`"), report.HeldRowCount, report.HeldFiles)
 		if report.DetachedCount+report.SalvageCount > 0 {
 			lines = append(lines, fmt.Sprintf("Parts detached: %d (see system.detached_parts); being salvaged: %d",
 				report.DetachedCount, report.SalvageCount))

@@ -31,7 +31,6 @@ const (
 	maxNamedParts   = 10
 
 	fromPartsWarning = "the history was derived from part files: it is unknown whether parts are missing"
-	voidMissingFlag  = "--void-missing "
 )
 
 // restoreRun is one operator's command at one replica.
@@ -136,7 +135,7 @@ func (r *restoreRun) waitForReconciliation(ctx context.Context) (*shard.RestoreR
 		isReconciled := progress.IsRecorded && pendingCount == 0 && progress.InsertRefusal == ""
 		switch stalled := time.Since(progressAt); {
 		case progress.Unproven != nil:
-			response := r.createResponse(ctx, progress, errcode.TableIsReadOnly, replication.DescribeUnproven(progress.Unproven, ""))
+			response := r.createResponse(ctx, progress, errcode.TableIsReadOnly, replication.DescribeUnproven(progress.Unproven))
 			response.Report.Unproven = describeUnproven(progress.Unproven, r.options.Unproven)
 			return response, nil
 		case isReconciled && progress.IsRebuildPending && stalled > stallTimeout:
@@ -185,7 +184,7 @@ func (r *restoreRun) resolveLosses(
 		message := fmt.Sprintf("no reachable replica holds %d rows of %d parts, which --void-missing would give up: %s",
 			rowCount, len(names), strings.Join(names[:min(len(names), maxNamedParts)], ", "))
 		if r.options.VoidMissing {
-			message += "; " + replication.DescribeUnproven(partial, voidMissingFlag)
+			message += "; " + replication.DescribeUnproven(partial)
 		}
 		response := r.createResponse(ctx, progress, errcode.NoReplicaHasPart, message)
 		response.Report.MissingParts, response.Report.MissingRowCount = names, rowCount

@@ -204,9 +204,9 @@ func (r *restoreRun) planRestore(ctx context.Context) (*shard.RestoreResponse, e
 	omitted, isVoidDecided := r.options.Unproven.Apply(partial)
 	switch _, isDecided := r.options.Unproven.Apply(unproven); {
 	case !isDecided:
-		response.Code, response.Message = errcode.TableIsReadOnly, replication.DescribeUnproven(unproven, "")
+		response.Code, response.Message = errcode.TableIsReadOnly, replication.DescribeUnproven(unproven)
 	case r.options.VoidMissing && !isVoidDecided:
-		response.Code, response.Message = errcode.NoReplicaHasPart, replication.DescribeUnproven(partial, voidMissingFlag)
+		response.Code, response.Message = errcode.NoReplicaHasPart, replication.DescribeUnproven(partial)
 	case r.options.VoidMissing:
 		report.VoidedParts, report.VoidedRowCount = report.MissingParts, report.MissingRowCount
 		applyPlannedVoids(state, slices.Concat(omitted, losses))

@@ -12,15 +12,28 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
-// startWithLostPartition returns a shard in which no replica has partition 1 of the only insert.
-func startWithLostPartition(t *testing.T) (f *fixture, batch int) {
+// startWithBatch returns a shard in which every replica has the only insert.
+func startWithBatch(t *testing.T) (f *fixture, batch int) {
 	t.Helper()
 	f = startFixture(t, localcluster.Options{})
 	batch = f.insertBatches(f.Nodes[0], 1)[0]
 	f.verifyReplicas()
+	return f, batch
+}
+
+// removePartition deletes every copy of the only part of partition.
+func (f *fixture) removePartition(partition int) {
+	f.t.Helper()
 	for _, node := range f.Nodes {
-		require.NoError(t, os.Remove(f.listPartPaths(node, 1)[0]))
+		require.NoError(f.t, os.Remove(f.listPartPaths(node, partition)[0]))
 	}
+}
+
+// startWithLostPartition returns a shard in which no replica has partition 1 of the only insert.
+func startWithLostPartition(t *testing.T) (f *fixture, batch int) {
+	t.Helper()
+	f, batch = startWithBatch(t)
+	f.removePartition(1)
 	return f, batch
 }
 
@@ -28,7 +41,7 @@ func TestVoidStopsBeforeItLeavesPartialInsert(t *testing.T) {
 	t.Parallel()
 	f, batch := startWithLostPartition(t)
 	stopped, planned := f.runRestore(3, "--void-missing"), f.runRestore(3, "--void-missing", "--dry-run")
-	require.Contains(t, stopped.Error, "`lodestone restore --void-missing --keep-unproven`")
+	require.Contains(t, stopped.Error, "repeat the command with `--keep-unproven`")
 	if listed := stopped.Report.Unproven; len(listed) != len(f.expected)-1 || !reflect.DeepEqual(listed, planned.Report.Unproven) {
 		t.Fatalf("the restore lists %+v and its dry run %+v, expected the other %d partitions in both", listed, planned.Report.Unproven, len(f.expected)-1)
 	}
@@ -48,6 +61,7 @@ func TestVoidOmitsRemainderOfInsert(t *testing.T) {
 		arguments = append(arguments, "--omit-unproven", rows.PartitionID)
 	}
 	f.requireCommand("restore --omit-unproven 0", 1, "needs --table")
+	f.requireCommand("restore --void-missing --table events --omit-unproven 00 --keep-unproven", 1, `partition ID "00"`, "expected one of 0")
 	if report := f.runRestore(0, append(arguments, "--table", table)...).Report; report.VoidedRowCount != rowsPerShare {
 		t.Errorf("%d rows are given up, expected %d", report.VoidedRowCount, rowsPerShare)
 	}

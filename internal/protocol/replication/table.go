@@ -131,7 +131,7 @@ func (g *Group) logTable() {
 func (g *Group) refuseUncertain() Reply {
 	const reason = "the shard may have missed DDL, and waits for the catalog"
 	if parts := g.ListUnproven(); parts != nil {
-		return refuse(errcode.TableIsReadOnly, "%s", DescribeUnproven(parts, ""))
+		return refuse(errcode.TableIsReadOnly, "%s; `lodestone restore --dry-run` lists them, and `--keep-unproven` or `--omit-unproven` decides", summarizeUnproven(parts))
 	}
 	if l := g.leadership; l != nil && l.table.confirmation.lastError != nil {
 		return refuseTransiently(errcode.TableIsReadOnly, "%s: %v", reason, l.table.confirmation.lastError)

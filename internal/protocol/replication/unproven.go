@@ -11,15 +11,19 @@ import (
 // UnprovenReason begins the refusals of a group that waits for an inventory.Choice.
 const UnprovenReason = "nothing proves that all rows of the restored history belong in the table"
 
-// DescribeUnproven summarizes parts, which is not empty, and names the commands that decide.
-func DescribeUnproven(parts []inventory.UnprovenPart, flags string) string {
+// DescribeUnproven is the error of a restore command that leaves some of parts undecided. parts is not empty.
+func DescribeUnproven(parts []inventory.UnprovenPart) string {
+	return summarizeUnproven(parts) + "; one command must decide about all of them, so nothing is decided: repeat the command with `--keep-unproven`, " +
+		"and with `--table TABLE --omit-unproven PARTITION_ID,...` for the partitions that go to salvage instead"
+}
+
+func summarizeUnproven(parts []inventory.UnprovenPart) string {
 	var rowCount uint64
 	for _, part := range parts {
 		rowCount += part.RowCount
 	}
-	return fmt.Sprintf("%s: %d rows in %d parts wait for a decision, and those of partition %s %s; `lodestone restore %[6]s--dry-run` lists them, "+
-		"`lodestone restore %[6]s--keep-unproven` keeps them, and `--table TABLE --omit-unproven PARTITION_ID` moves those of a partition to salvage",
-		UnprovenReason, rowCount, len(parts), parts[0].Partition, parts[0].Doubt, flags)
+	return fmt.Sprintf("%s: %d rows in %d parts wait for a decision, and those of partition %s %s",
+		UnprovenReason, rowCount, len(parts), parts[0].Partition, parts[0].Doubt)
 }
 
 // MayLackDrops reports whether a forced epoch can have begun since the history was last certain to have every drop by the TTL.

@@ -85,6 +85,9 @@ func (c Cluster) Restore(ctx context.Context, request Request, report func(group
 	if _, ok := c.Topology.FindNode(options.KeptCatalog); options.KeptCatalog != "" && (!ok || !options.AbandonDDL) {
 		return errcode.New(errcode.BadArguments, "--keep-catalog %q needs --abandon-ddl, and the name of a node in the configuration", options.KeptCatalog)
 	}
+	if err := c.checkOmittedPartitions(ctx, request); err != nil {
+		return err
+	}
 	r := &run{Cluster: c, Request: request, isStarted: map[string]bool{}, report: report}
 	// A group that is forced needs the catalog to resume, and a node without a copy would select no table.
 	var catalogResult *Result
