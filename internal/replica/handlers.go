@@ -27,6 +27,7 @@ func (h *Host) registerHandlers() {
 	handleGroupStream(h, fetchMethod, func(r *fetchRequest) string { return r.Table }, (*group).handleFetch)
 	handleGroupStream(h, recovery.CopyMethod, func(r *recovery.CopyRequest) string { return r.Table }, handleSalvageCopy)
 	handleGroupStream(h, recovery.HeldMethod, func(r *recovery.HeldRequest) string { return r.Table }, handleHeldInserts)
+	handleGroupStream(h, recovery.DiscardsMethod, func(table *string) string { return *table }, handleDiscardedKeys)
 	handleGroupStream(h, snapshotMethod, func(r *snapshotRequest) string { return r.Table }, (*group).handleSnapshot)
 	handleGroupStream(h, blockWritesMethod, func(r *blockWritesRequest) string { return r.Table }, (*group).handleBlockWrites)
 	handleGroupStream(h, evidenceMethod, func(r *evidenceRequest) string { return r.Table }, (*group).handleEvidence)

@@ -36,6 +36,10 @@ func handleHeldInserts(g *group, ctx context.Context, request *recovery.HeldRequ
 	return g.salvager.HandleHeld(ctx, request, stream)
 }
 
+func handleDiscardedKeys(g *group, _ context.Context, _ *string, stream *peer.Stream) error {
+	return g.salvager.HandleDiscards(stream)
+}
+
 // recoveryGroup implements recovery.Group.
 type recoveryGroup struct{ g *group }
 

@@ -71,13 +71,15 @@ func (b *Batch) GetSelectedCandidate(selection insertion.Selection) Candidate {
 	return b.GetCandidate(selection.Block, verdict)
 }
 
-// History is what the catalog says about the table.
+// History is what the catalog and the operator have said about the table.
 type History struct {
 	Table *manifest.Table
 	// CanKeyVary says that a default such as now() can put the rows of a retry in other partitions.
 	CanKeyVary bool
 	// HasDroppedVaryingDefault says that such a default, which is part of the block ID of an insert without a token, was dropped.
 	HasDroppedVaryingDefault bool
+	// WasDiscarded, if not nil, reports whether an operator has discarded a copy of a share.
+	WasDiscarded func(Share) bool
 }
 
 // IsDropped reports whether DDL has certainly dropped the rows of file.
@@ -159,6 +161,8 @@ func (h History) findDoubt(share Share, verdict manifest.Verdict) Reason {
 		return operation.Kind == manifest.DropPartition && (operation.AffectsRows(file.Partition) || h.CanKeyVary || share.Block.HasAssignmentHash)
 	}
 	switch doubt := h.Table.FindDoubt(file.Partition, version); {
+	case h.WasDiscarded != nil && h.WasDiscarded(share):
+		return Reappeared
 	case doubt == manifest.MayHaveExpired:
 		return Expired
 	case doubt != manifest.NoDoubt:

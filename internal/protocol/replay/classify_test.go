@@ -55,6 +55,7 @@ func TestClassifyInsert(t *testing.T) {
 		"TTL replaced since":       {func(c *classifyCase) { c.Table.TTLReplacedAt = 3 }, Decision{Hold, Expired}, write},
 		"TTL replaced before":      {func(c *classifyCase) { c.Table.TTLReplacedAt = 2 }, write, write},
 		"operations forgotten":     {func(c *classifyCase) { c.Table.OperationsAfter = 3 }, Decision{Hold, Undated}, write},
+		"discarded before":         {func(c *classifyCase) { c.WasDiscarded = func(Share) bool { return true } }, Decision{Hold, Reappeared}, write},
 		"held before":              {func(c *classifyCase) { c.Shares[1].File.HoldReason = Detached }, Decision{Hold, Detached}, write},
 		"duplicate despite doubts": {func(c *classifyCase) { c.Verdict.Kind = manifest.DuplicateBlock; c.addOperation(detach, "a") }, skip, skip},
 		"equal insert":             {func(c *classifyCase) { c.Verdict.Kind, c.HasOtherAttempt = manifest.DuplicateBlock, true }, Decision{Hold, Equal}, Decision{Hold, Equal}},

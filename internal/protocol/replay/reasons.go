@@ -24,6 +24,7 @@ const (
 	Unmatched  Reason = "unmatched"
 	Expired    Reason = "expired"
 	Undated    Reason = "undated"
+	Reappeared Reason = "reappeared"
 	Equal      Reason = "equal"
 	Conflict   Reason = "conflict"
 	Schema     Reason = "schema"
@@ -38,6 +39,7 @@ var holdDescriptions = map[Reason]string{
 	Unmatched:  "it has no token and precedes the drop of a default such as now(), so the table can have its retry under another ID",
 	Expired:    "its rows can have expired under an earlier TTL",
 	Undated:    "the catalog cannot tell whether its rows were dropped",
+	Reappeared: "an operator has discarded another copy of it",
 	Equal:      "the table has an insert with the same values, which can be its retry; if there were two, send one again with a new token",
 	Conflict:   "the table has its token with other values, or only a part of it in other partitions; send the absent rows with a new token",
 	Schema:     "the file does not fit the table; send its inserts again",

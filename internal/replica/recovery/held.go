@@ -4,11 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -128,9 +125,9 @@ func (p *salvagePass) openHeldFiles(ctx context.Context) (*heldSet, error) {
 				file.Evidence = replay.OnlyStaged
 			}
 			filterInserts(file, func(insert replay.Insert) bool {
-				key := getShareKey(file, insert)
+				key := p.getCopyKey(file, insert)
 				if isDiscarded[key] {
-					held.discardedKeys[key], held.hasDiscardedShare[file] = true, true
+					held.discardedKeys[key], held.discardedKeys[getShareKey(file, insert)], held.hasDiscardedShare[file] = true, true, true
 				}
 				return !isDiscarded[key]
 			})
@@ -241,40 +238,4 @@ func findFilesWith(files []*replay.File, blocks map[manifest.Block]bool) (map[*r
 			hasBlock[file] = true
 		}
 	}, func() error { return nil })
-}
-
-// getShareKey identifies one attempt of a share in every file that has it. The result is stored.
-func getShareKey(file *replay.File, insert replay.Insert) uint64 {
-	return xxh3.Hash(fmt.Appendf(nil, "%x %d %s %d", insert.Block.ID[:], insert.Block.Generation, file.Partition, insert.AttemptID))
-}
-
-// discardList is the content of Config.DiscardListPath. A merged file can have inserts with different decisions, and a peer
-// can offer a copy later, so a discard is recorded for each share.
-type discardList struct {
-	ShareKeys []uint64 `json:"share_keys"`
-}
-
-func (g *Salvager) readDiscardedKeys() (map[uint64]bool, error) {
-	var list discardList
-	if err := durable.ReadJSON(g.FS, g.DiscardListPath, &list); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	isDiscarded := make(map[uint64]bool, len(list.ShareKeys))
-	for _, key := range list.ShareKeys {
-		isDiscarded[key] = true
-	}
-	return isDiscarded, nil
-}
-
-// addDiscardedKeys runs under passLock.
-func (g *Salvager) addDiscardedKeys(keys []uint64) error {
-	var list discardList
-	if err := durable.ReadJSON(g.FS, g.DiscardListPath, &list); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	previousCount := len(list.ShareKeys)
-	if list.ShareKeys = slices.Compact(slices.Sorted(slices.Values(append(list.ShareKeys, keys...)))); len(list.ShareKeys) == previousCount {
-		return nil
-	}
-	return durable.WriteJSON(g.FS, g.DiscardListPath, list)
 }

@@ -196,7 +196,7 @@ func (p *salvagePass) discardHeldInserts(ctx context.Context, isSelected map[str
 		if err := file.ScanInserts(func(insert replay.Insert) error {
 			if id := p.formatInsertID(insert.Block); isSelected[id] {
 				p.Logger.Warn("an operator discards a held insert", "id", id, "partition", file.Partition, "rows", insert.RowCount, "path", file.Name)
-				keys = append(keys, getShareKey(file, insert))
+				keys = append(keys, getShareKey(file, insert), p.getCopyKey(file, insert))
 			}
 			return nil
 		}); err != nil {

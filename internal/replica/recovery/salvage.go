@@ -143,6 +143,11 @@ func (p *salvagePass) salvagePendingFiles(ctx context.Context) error {
 			return err
 		}
 	}
+	if len(files) > 0 {
+		if err := p.loadDiscards(ctx); err != nil {
+			return err
+		}
+	}
 	reasons, err := p.offerFiles(ctx, files, false)
 	if err != nil {
 		return err
