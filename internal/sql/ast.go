@@ -24,7 +24,7 @@
 // Trees are immutable after parsing and can share nodes. Their depth is at most MaximumDepth.
 package sql
 
-// Expression is *Literal, *Identifier, *Function, *Lambda, *Alias, *Subquery, *Parameter or *Asterisk.
+// Expression is *Literal, *Identifier, *Function, *WindowCall, *Lambda, *Alias, *Subquery, *Parameter or *Asterisk.
 type Expression interface {
 	isExpression()
 }
@@ -44,10 +44,11 @@ type Identifier struct {
 
 // Function is a call, an operator or a special form.
 type Function struct {
-	Name       string       // As written. Some functions are case-insensitive.
-	Parameters []Expression // The first list in quantile(0.5)(x).
-	Arguments  []Expression // count(*) has one *Asterisk.
-	Distinct   bool         // count(DISTINCT x).
+	Name         string       // As written. Some functions are case-insensitive.
+	Parameters   []Expression // The first list in quantile(0.5)(x).
+	Arguments    []Expression // count(*) has one *Asterisk.
+	Distinct     bool         // count(DISTINCT x).
+	RespectNulls bool         // any(x) RESPECT NULLS.
 	// IsShorthand says that an array was written in brackets, or the suffix If as FILTER. It only affects the column name.
 	IsShorthand bool
 }
@@ -138,17 +139,32 @@ type Select struct {
 	Where      Expression   // Includes PREWHERE. Nil if absent, like the other expressions.
 	GroupBy    []Expression
 	GroupByAll bool
-	WithTotals bool
-	Having     Expression
-	OrderBy    []OrderItem
-	OrderByAll bool // ORDER BY ALL. OrderBy then has one item, with the direction and no expression.
-	LimitBy    *LimitBy
-	Limit      Expression
-	Offset     Expression
+	Subtotals  SubtotalKind // Of GroupBy.
+	// GroupingSets replaces GroupBy for GROUP BY GROUPING SETS.
+	GroupingSets [][]Expression
+	WithTotals   bool
+	Having       Expression
+	Windows      []NamedWindow
+	Qualify      Expression
+	OrderBy      []OrderItem
+	OrderByAll   bool // ORDER BY ALL. OrderBy then has one item, with the direction and no expression.
+	LimitBy      *LimitBy
+	Limit        Expression
+	Offset       Expression
 	// UnionAll holds the further branches, each without branches of its own. The clauses above apply to the
 	// first branch only. UNION DISTINCT parses to SELECT DISTINCT * FROM (... UNION ALL ...).
 	UnionAll []*Select
 }
+
+// SubtotalKind says by which subsets of its keys a GROUP BY also groups.
+type SubtotalKind string
+
+// The subtotal kinds, as spelled in SQL.
+const (
+	NoSubtotals SubtotalKind = ""
+	Rollup      SubtotalKind = "ROLLUP" // Every prefix.
+	Cube        SubtotalKind = "CUBE"   // Every subset.
+)
 
 // WithItem is WITH Name AS (Select), or WITH Expression AS Name.
 type WithItem struct {
@@ -191,6 +207,7 @@ const (
 	JoinAny  JoinStrictness = "ANY"
 	JoinSemi JoinStrictness = "SEMI"
 	JoinAnti JoinStrictness = "ANTI"
+	JoinAsOf JoinStrictness = "ASOF"
 )
 
 // Join is one JOIN or ARRAY JOIN clause. GLOBAL is accepted and has no effect.
@@ -208,6 +225,7 @@ type OrderItem struct {
 	Expression Expression
 	Descending bool
 	NullsFirst bool  // The default is NULLS LAST in both directions.
+	NullsLast  bool  // The default is spelled out, which shows in the column name of a window function.
 	Fill       *Fill // WITH FILL.
 }
 

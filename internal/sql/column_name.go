@@ -28,6 +28,9 @@ func (f *formatter) writeColumnName(e Expression) {
 		f.write(")")
 	case *Function:
 		f.writeCallName(node)
+	case *WindowCall:
+		f.writeCallName(&node.Function)
+		f.writeOver(node, windowSpelling{quoteName: func(name string) string { return name }, writeChild: f.writeColumnName})
 	default:
 		f.writeExpression(e, 0)
 	}

@@ -180,6 +180,10 @@ func (f *formatter) writeExpression(e Expression, minimum int) {
 		f.writeNames(node.Parts, ".")
 	case *Function:
 		f.writeCall(node)
+	case *WindowCall:
+		f.write(quoteFunctionName(&node.Function))
+		f.writeArguments(&node.Function)
+		f.writeOver(node, f.getSQLSpelling())
 	case *Lambda:
 		f.write("(")
 		f.writeNames(node.Parameters, ", ")
@@ -248,6 +252,7 @@ func (f *formatter) writeArguments(call *Function) {
 	} else {
 		f.writeElements("(", call.Arguments, ")")
 	}
+	f.writeIf(call.RespectNulls, " RESPECT NULLS")
 }
 
 // formatValue spells the value of a literal as ClickHouse does.

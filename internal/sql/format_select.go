@@ -39,8 +39,20 @@ func (f *formatter) writeSelect(query *Select) {
 	if query.GroupBy != nil {
 		f.writeElements(" GROUP BY ", query.GroupBy, "")
 	}
+	f.writeIf(query.Subtotals != NoSubtotals, " WITH "+string(query.Subtotals))
+	if query.GroupingSets != nil {
+		f.write(" GROUP BY GROUPING SETS (")
+		writeList(f, query.GroupingSets, ", ", func(keys []Expression) { f.writeElements("(", keys, ")") })
+		f.write(")")
+	}
 	f.writeIf(query.WithTotals, " WITH TOTALS")
 	f.writeClause("HAVING", query.Having)
+	f.writeIf(query.Windows != nil, " WINDOW ")
+	writeList(f, query.Windows, ", ", func(definition NamedWindow) {
+		f.write(Backquote(definition.Name), " AS ")
+		f.writeWindow(definition.Window, f.getSQLSpelling())
+	})
+	f.writeClause("QUALIFY", query.Qualify)
 	f.writeIf(query.OrderBy != nil, " ORDER BY ")
 	writeList(f, query.OrderBy, ", ", f.writeOrderItem)
 	if query.LimitBy != nil {
@@ -99,14 +111,19 @@ func (f *formatter) writeJoin(join Join) {
 	}
 }
 
+func (f *formatter) writeOrderDirection(item OrderItem) {
+	f.writeIf(item.Descending, " DESC")
+	f.writeIf(item.NullsFirst, " NULLS FIRST")
+	f.writeIf(item.NullsLast, " NULLS LAST")
+}
+
 func (f *formatter) writeOrderItem(item OrderItem) {
 	if item.Expression == nil {
 		f.write("ALL")
 	} else {
 		f.writeExpression(item.Expression, 0)
 	}
-	f.writeIf(item.Descending, " DESC")
-	f.writeIf(item.NullsFirst, " NULLS FIRST")
+	f.writeOrderDirection(item)
 	if item.Fill != nil {
 		f.write(" WITH FILL")
 		f.writeClause("FROM", item.Fill.From)

@@ -56,11 +56,16 @@ func (p *parser) parseCall(keyword string) *Function {
 		call.Arguments = append(call.Arguments, p.parseExpression())
 		p.expect(")")
 	}
-	p.refuse("", "RESPECT NULLS", "IGNORE NULLS")
-	if p.token.is("OVER") {
-		p.failUnsupported("a window function (OVER)")
+	if AcceptsNullTreatment(call.Name) {
+		call.RespectNulls = acceptAny(p, "RESPECT NULLS", "IGNORE NULLS") == "RESPECT NULLS"
 	}
+	p.refuse("this function with ", "RESPECT NULLS", "IGNORE NULLS")
 	return call
+}
+
+// AcceptsNullTreatment reports whether RESPECT NULLS or IGNORE NULLS can follow a call of the function name.
+func AcceptsNullTreatment(name string) bool {
+	return name == "any" || name == "anyLast" || strings.EqualFold(name, "first_value") || strings.EqualFold(name, "last_value")
 }
 
 func isOnlyAsterisk(arguments []Expression) bool {

@@ -444,7 +444,7 @@ func (p *parser) parseNamedOperand() Expression {
 		p.advance()
 		return NewCall("toDateTime", &Literal{Value: p.parseString()})
 	case next.is("(") && keyword != "SELECT":
-		return p.parseCall(keyword)
+		return p.parseOver(p.parseCall(keyword))
 	case keywordFunctions[keyword] != "":
 		p.advance()
 		return NewCall(keywordFunctions[keyword])

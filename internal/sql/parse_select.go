@@ -101,7 +101,12 @@ func (p *parser) parseBranch() *Select {
 	}
 	p.parseFilters(query)
 	p.parseGrouping(query)
-	p.refuse("", "WINDOW", "QUALIFY")
+	if p.accept("WINDOW") {
+		query.Windows = parseList(p, p.parseNamedWindow)
+	}
+	if p.accept("QUALIFY") {
+		query.Qualify = p.parseElement()
+	}
 	p.parseOrdering(query)
 	p.parseLimits(query)
 	if p.accept("SETTINGS") {
@@ -198,11 +203,11 @@ func (p *parser) parseJoin(hasTable bool) (Join, bool) {
 // parseJoinKeywords parses the words before JOIN. The strictness can precede or follow the kind.
 func (p *parser) parseJoinKeywords() Join {
 	parseStrictness := func() JoinStrictness {
-		p.refuse("", "ASOF JOIN", "ASOF", "PASTE JOIN", "NATURAL")
+		p.refuse("", "PASTE JOIN", "NATURAL")
 		if p.accept("ALL"); p.accept("ONLY") {
 			return JoinAnti
 		}
-		return acceptAny(p, JoinAny, JoinSemi, JoinAnti)
+		return acceptAny(p, JoinAny, JoinSemi, JoinAnti, JoinAsOf)
 	}
 	p.accept("GLOBAL")
 	join := Join{Strictness: parseStrictness()}
@@ -247,21 +252,51 @@ func And(left, right Expression) Expression {
 	return NewCall("and", left, right)
 }
 
+func (p *parser) parseGroupingKeys(query *Select) {
+	switch {
+	case p.accept("ALL"):
+		query.GroupByAll = true
+	case p.accept("GROUPING SETS ("):
+		query.GroupingSets = parseList(p, func() []Expression {
+			if p.accept("(") {
+				return p.parseElements(")")
+			}
+			return []Expression{p.parseElement()}
+		})
+		p.expect(")")
+	case p.isAt("ROLLUP (") || p.isAt("CUBE ("):
+		query.Subtotals = acceptAny(p, Rollup, Cube)
+		p.advance()
+		query.GroupBy = parseList(p, p.parseElement)
+		p.expect(")")
+	default:
+		query.GroupBy = parseList(p, func() Expression {
+			if p.isAt("ROLLUP (") || p.isAt("CUBE (") || p.isAt("GROUPING SETS") {
+				p.failUnsupported(mixedGrouping)
+			}
+			return p.parseElement()
+		})
+	}
+	if p.token.is(",") && !query.GroupByAll {
+		p.failUnsupported(mixedGrouping)
+	}
+	// GROUP BY (a, b) means GROUP BY a, b.
+	if len(query.GroupBy) == 1 && len(GetTupleElements(query.GroupBy[0])) > 1 {
+		query.GroupBy = GetTupleElements(query.GroupBy[0])
+	}
+}
+
+const mixedGrouping = "ROLLUP, CUBE or GROUPING SETS beside other keys of GROUP BY"
+
 func (p *parser) parseGrouping(query *Select) {
 	if p.accept("GROUP BY") {
-		p.refuse("GROUP BY ", "GROUPING SETS")
-		if p.isAt("ROLLUP (") || p.isAt("CUBE (") {
-			p.refuse("GROUP BY ", "ROLLUP", "CUBE")
-		}
-		if query.GroupByAll = p.accept("ALL"); !query.GroupByAll {
-			query.GroupBy = parseList(p, p.parseElement)
-		}
-		// GROUP BY (a, b) means GROUP BY a, b.
-		if len(query.GroupBy) == 1 && len(GetTupleElements(query.GroupBy[0])) > 1 {
-			query.GroupBy = GetTupleElements(query.GroupBy[0])
+		p.parseGroupingKeys(query)
+		if query.Subtotals == NoSubtotals && query.GroupingSets == nil && (p.isAt("WITH ROLLUP") || p.isAt("WITH CUBE")) {
+			p.advance()
+			query.Subtotals = acceptAny(p, Rollup, Cube)
 		}
 	}
-	p.refuse("", "WITH ROLLUP", "WITH CUBE")
+	p.refuse("this position of ", "WITH ROLLUP", "WITH CUBE")
 	query.WithTotals = p.accept("WITH TOTALS")
 	if p.accept("HAVING") {
 		query.Having = p.parseElement()
@@ -289,7 +324,8 @@ func (p *parser) parseOrdering(query *Select) {
 func (p *parser) parseOrderDirection(expression Expression) OrderItem {
 	direction := acceptAny(p, "ASC", "ASCENDING", "DESC", "DESCENDING")
 	item := OrderItem{Expression: expression, Descending: direction == "DESC" || direction == "DESCENDING"}
-	item.NullsFirst = acceptAny(p, "NULLS FIRST", "NULLS LAST") == "NULLS FIRST"
+	item.NullsFirst = p.accept("NULLS FIRST")
+	item.NullsLast = !item.NullsFirst && p.accept("NULLS LAST")
 	p.refuse("", "COLLATE")
 	return item
 }

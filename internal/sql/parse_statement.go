@@ -1,13 +1,14 @@
 package sql
 
 import (
+	"fmt"
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 // unsupportedStatements are the first words of ClickHouse's other statements.
-var unsupportedStatements = newKeywordSet(`ATTACH BACKUP BEGIN COMMIT DETACH EXCHANGE EXPLAIN GRANT MOVE RENAME REPLACE
+var unsupportedStatements = newKeywordSet(`ATTACH BACKUP BEGIN COMMIT DETACH EXCHANGE GRANT MOVE RENAME REPLACE
 	RESTORE REVOKE ROLLBACK UNDROP WATCH`)
 
 func (p *parser) parseStatement() Statement {
@@ -44,6 +45,8 @@ func (p *parser) parseStatementBody() Statement {
 		return p.parseShow()
 	case p.accept("DESCRIBE") || p.accept("DESC"):
 		return p.parseDescribe()
+	case p.accept("EXPLAIN"):
+		return p.parseExplain()
 	case p.accept("EXISTS"):
 		return &Exists{Table: p.parseObjectName()}
 	case p.accept("USE"):
@@ -236,6 +239,20 @@ func (p *parser) parseDescribe() *Describe {
 		return &Describe{Source: &TableSource{Select: p.parseOutermostSelect()}}
 	}
 	return &Describe{Source: p.parseTableSource()}
+}
+
+func (p *parser) parseExplain() *Explain {
+	p.refuse("EXPLAIN ", "AST", "SYNTAX", "QUERY TREE", "PIPELINE", "ESTIMATE", "ANALYZE", "TABLE OVERRIDE")
+	p.accept("PLAN")
+	if p.token.isName() && p.peek().is("=") {
+		p.failUnsupported(fmt.Sprintf("the option %.100s of EXPLAIN", p.token.text))
+	}
+	if p.token.kind == tokenWord && !p.isAtSelect() {
+		p.failUnsupported("EXPLAIN of a statement other than SELECT")
+	}
+	statement := &Explain{Select: p.parseSelect()}
+	statement.Settings, statement.Select.Settings = statement.Select.Settings, nil
+	return statement
 }
 
 func (p *parser) parseKill() *KillQuery {

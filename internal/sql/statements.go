@@ -179,6 +179,12 @@ type Describe struct {
 	Source *TableSource
 }
 
+// Explain is EXPLAIN [PLAN] SELECT.
+type Explain struct {
+	Options
+	Select *Select
+}
+
 // Exists is EXISTS TABLE, or EXISTS DATABASE if Table.Name is empty.
 type Exists struct {
 	Options

@@ -15,6 +15,10 @@ func Walk(e Expression, visit func(Expression) bool) {
 		for _, argument := range node.Arguments {
 			Walk(argument, visit)
 		}
+	case *WindowCall:
+		for _, child := range node.listChildren() {
+			Walk(*child, visit)
+		}
 	case *Lambda:
 		Walk(node.Body, visit)
 	case *Alias:
@@ -38,6 +42,8 @@ func MapChildren(e Expression, replace func(Expression) (Expression, error)) (Ex
 			}
 		}
 		return &result, nil
+	case *WindowCall:
+		return node.mapChildren(replace)
 	case *Lambda:
 		result := *node
 		result.Body, err = replace(node.Body)

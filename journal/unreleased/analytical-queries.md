@@ -1,6 +1,6 @@
 # Windows, subtotals and JSON
 
-This entry describes commit 4651145. That work is not in the product.
+This entry describes commit 4651145. [Most of it was ported later](../query-port.md).
 
 Dashboards need running totals, attribution and subtotals. The aim was ClickHouse's answers with every existing aggregate function,
 without a second implementation of each.

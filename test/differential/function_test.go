@@ -52,6 +52,7 @@ var refusedCalls = regexp.MustCompile(strings.Join([]string{
 	`must be a constant`,
 	`cannot compile the regular expression|unknown time zone|cannot parse ".*" as `,
 	`from String to DateTime64|"\." from String to Decimal|"(nan|-?inf)" from Float\d+ to Int64`,
+	`"12345" from String to U?Int8`, // ClickHouse wraps text that is out of range.
 	`cannot convert Enum.* to Date|right side of IN: cannot convert`,
 }, "|"))
 

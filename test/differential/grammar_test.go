@@ -10,6 +10,9 @@ import (
 //go:embed testdata/grammar.txt
 var grammarText string
 
+//go:embed testdata/analytics.txt
+var analyticsGrammarText string
+
 // grammar generates SQL from the rules in testdata/grammar.txt, which describes the notation.
 type grammar struct {
 	random                  *rand.Rand
@@ -24,7 +27,7 @@ var (
 
 func newGrammar(random *rand.Rand) *grammar {
 	g := &grammar{random, map[string][]string{}, map[string][]string{}, map[string][]string{}}
-	for _, match := range rulePattern.FindAllStringSubmatch(grammarText, -1) {
+	for _, match := range rulePattern.FindAllStringSubmatch(grammarText+analyticsGrammarText, -1) {
 		rules := map[string]map[string][]string{"=": g.leaves, ":": g.others}[match[2]]
 		rules[match[1]] = append(rules[match[1]], match[3])
 	}

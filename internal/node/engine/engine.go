@@ -62,7 +62,7 @@ func New(config Config) *Engine {
 	e.executor = query.New(query.Config{
 		Topology: config.Topology, NodeName: config.NodeName, PeerClient: config.PeerClient, PeerServer: config.PeerServer,
 		Tables: tableResolver{e}, OpenSnapshot: config.Host.OpenSnapshot, MemoryLimitBytes: config.QueryMemoryLimitBytes,
-		RunFragment: e.runFragment,
+		RunFragment: e.runFragment, FormatVersion: config.Host.GetFormatVersion,
 	})
 	killMethod.Handle(config.PeerServer, e.handleKill)
 	maintainMethod.Handle(config.PeerServer, e.handleMaintenance)
@@ -128,6 +128,8 @@ func (x *execution) execute(ctx context.Context, statement sql.Statement) error 
 		return x.showCreate(ctx, node)
 	case *sql.Describe:
 		return x.describe(ctx, node)
+	case *sql.Explain:
+		return x.explainQuery(ctx, node.Select)
 	case *sql.Exists:
 		return x.checkExistence(ctx, node)
 	case *sql.Use:

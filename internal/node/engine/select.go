@@ -38,3 +38,15 @@ func (x *execution) runQuery(ctx context.Context, statement *sql.Select, output 
 		return !hasStarted, err
 	})
 }
+
+func (x *execution) explainQuery(ctx context.Context, statement *sql.Select) error {
+	var lines []string
+	err := x.retryWithNewerCatalog(ctx, func() (canRetry bool, err error) {
+		lines, err = x.executor.Explain(ctx, x.newRequest(statement))
+		return true, err
+	})
+	if err != nil {
+		return err
+	}
+	return writeRows(x, lines, stringColumn("explain", func(line string) string { return line }))
+}

@@ -96,7 +96,7 @@ func checkStatementSize(statement sql.Statement, text string, limitBytes uint64)
 // getRequiredRole returns the least role that may run statement, and the name of the statement for errors.
 func getRequiredRole(statement sql.Statement) (auth.Role, string) {
 	switch node := statement.(type) {
-	case *sql.Select, *sql.Show, *sql.ShowCreate, *sql.Describe, *sql.Exists, *sql.Use, *sql.Set, *sql.KillQuery:
+	case *sql.Select, *sql.Show, *sql.ShowCreate, *sql.Describe, *sql.Explain, *sql.Exists, *sql.Use, *sql.Set, *sql.KillQuery:
 		return auth.ReadOnly, "a query" // KILL QUERY finds only the queries that the user can see.
 	case *sql.Insert:
 		return auth.ReadWrite, "INSERT"

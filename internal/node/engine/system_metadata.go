@@ -18,6 +18,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/aggregate"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/sql/settings"
+	"lodestone.example/lodestone.git/internal/sql/window"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/query"
 )
@@ -169,7 +170,7 @@ func defineFunctions() *query.VirtualTable {
 		for _, function := range expr.ListFunctions() {
 			rows = append(rows, functionRow{FunctionInfo: function})
 		}
-		for _, name := range aggregate.ListNames() {
+		for _, name := range slices.Concat(aggregate.ListNames(), window.ListNames()) {
 			rows = append(rows, functionRow{FunctionInfo: expr.FunctionInfo{Name: name}, isAggregate: true})
 		}
 		return rows, nil

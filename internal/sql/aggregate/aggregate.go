@@ -55,6 +55,8 @@ type Function struct {
 	ResultType     *column.Type
 	StateType      *column.Type
 	NewAccumulator func() Accumulator
+	// slideFrames, if not nil, replaces the accumulator for window frames that overlap much.
+	slideFrames frameEvaluator
 }
 
 // ResetAccumulator returns an accumulator without groups. It can reuse the memory of old, which is one of f or nil.
@@ -99,7 +101,10 @@ func buildDefinitions() map[string]definition {
 		return definition{minimumArguments: 2, maximumArguments: 2, resolve: resolve}
 	}
 	counter := func(resolve func(call) (*Function, error), maximumParameters int) definition {
-		return definition{minimumArguments: 1, maximumArguments: unlimited, maximumParameters: maximumParameters, resolve: resolve, neverNull: true}
+		return definition{
+			minimumArguments: 1, maximumArguments: unlimited, maximumParameters: maximumParameters,
+			resolve: withSlidingCount(resolve), neverNull: true,
+		}
 	}
 	collector := func(resolve func(call) (*Function, error), maximumParameters int) definition {
 		return definition{minimumArguments: 1, maximumArguments: 1, maximumParameters: maximumParameters, resolve: resolve}
@@ -169,7 +174,9 @@ func findDefinition(name string) (definition, bool) {
 const maximumCombinators = 4
 
 // suffixes lists the combinators. Resolve refuses the last four by name.
-var suffixes = []string{"If", "Distinct", "OrNull", "OrDefault", "Array", "SimpleState", "State", "Merge", "ForEach"}
+var suffixes = []string{
+	"If", "Distinct", "OrNull", "OrDefault", "Array", RespectNullsSuffix, "SimpleState", "State", "Merge", "ForEach",
+}
 
 // splitName returns the name without its last combinator, and that combinator.
 func splitName(name string) (inner, suffix string) {
@@ -219,6 +226,8 @@ func Resolve(name string, parameters []float64, types []*column.Type) (*Function
 		return resolveOrEmpty(innerCall, suffix == "OrNull")
 	case "Array":
 		return resolveArray(innerCall)
+	case RespectNullsSuffix:
+		return resolveRespectNulls(innerCall)
 	}
 	return nil, errcode.New(errcode.NotImplemented, "the combinator -%s of aggregate function %s is not supported", suffix, name)
 }
@@ -235,7 +244,7 @@ func (d definition) resolveNullable(c call) (*Function, error) {
 	c.types = slices.Clone(c.types)
 	for index, t := range c.types {
 		isNullable, isNull = isNullable || t.Nullable, isNull || t.Kind == column.KindNothing
-		c.types[index] = removeLowCardinality(t.Base())
+		c.types[index] = RemoveLowCardinality(t.Base())
 	}
 	if isNull && !d.neverNull {
 		return newNullFunction(), nil
@@ -250,11 +259,12 @@ func (d definition) resolveNullable(c call) (*Function, error) {
 	return filterRows(function, false), nil
 }
 
-func removeLowCardinality(t *column.Type) *column.Type {
+// RemoveLowCardinality returns t without LowCardinality at any level.
+func RemoveLowCardinality(t *column.Type) *column.Type {
 	result := *t
 	result.LowCardinality, result.Elements = false, nil
 	for _, element := range t.Elements {
-		result.Elements = append(result.Elements, removeLowCardinality(element))
+		result.Elements = append(result.Elements, RemoveLowCardinality(element))
 	}
 	return &result
 }

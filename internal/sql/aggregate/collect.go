@@ -123,7 +123,7 @@ type distinctValues struct {
 
 func newDistinctFunction(resultType *column.Type, types []*column.Type, finish func(context.Context, *distinctValues, []uint32, int) column.Vector) *Function {
 	for index, t := range types {
-		types[index] = removeLowCardinality(t)
+		types[index] = RemoveLowCardinality(t)
 	}
 	stateType := column.ArrayOf(column.TupleOf(append(slices.Clone(types), column.UInt64)...))
 	return &Function{ResultType: resultType, StateType: stateType, NewAccumulator: func() Accumulator {

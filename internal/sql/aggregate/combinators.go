@@ -16,7 +16,7 @@ func combine(resultType *column.Type, parts []*Function, finish func(results []c
 	for _, part := range parts {
 		stateType.Elements = append(stateType.Elements, part.StateType)
 	}
-	return &Function{ResultType: resultType, StateType: stateType, NewAccumulator: func() Accumulator {
+	return &Function{ResultType: resultType, StateType: stateType, slideFrames: slideCombined(parts, finish), NewAccumulator: func() Accumulator {
 		accumulator := &combination{finish: finish}
 		for _, part := range parts {
 			accumulator.parts = append(accumulator.parts, part.NewAccumulator())
@@ -149,9 +149,19 @@ func resolveIf(c call) (*Function, error) {
 // filterRows returns a function that passes some rows to inner. With hasCondition, those are the rows whose
 // last argument is true, without that argument. Otherwise they are the rows without a NULL, made not nullable.
 func filterRows(inner *Function, hasCondition bool) *Function {
-	return &Function{ResultType: inner.ResultType, StateType: inner.StateType, NewAccumulator: func() Accumulator {
-		return &rowFilter{Accumulator: inner.NewAccumulator(), hasCondition: hasCondition}
-	}}
+	function := wrapInput(inner, func(accumulator Accumulator) Accumulator {
+		return &rowFilter{Accumulator: accumulator, hasCondition: hasCondition}
+	})
+	function.slideFrames = slideFiltered(inner, hasCondition)
+	return function
+}
+
+// wrapInput returns a function with the states and results of inner, whose rows pass through the result of wrap.
+func wrapInput(inner *Function, wrap func(Accumulator) Accumulator) *Function {
+	return &Function{
+		ResultType: inner.ResultType, StateType: inner.StateType,
+		NewAccumulator: func() Accumulator { return wrap(inner.NewAccumulator()) },
+	}
 }
 
 type rowFilter struct {
@@ -228,9 +238,9 @@ func resolveArray(c call) (*Function, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Function{ResultType: inner.ResultType, StateType: inner.StateType, NewAccumulator: func() Accumulator {
-		return &elementAdder{inner.NewAccumulator()}
-	}}, nil
+	function := wrapInput(inner, func(accumulator Accumulator) Accumulator { return &elementAdder{accumulator} })
+	function.slideFrames = slideElements(inner)
+	return function, nil
 }
 
 // elementAdder passes the elements of its array argument to the embedded accumulator.

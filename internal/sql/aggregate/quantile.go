@@ -1,6 +1,7 @@
 package aggregate
 
 import (
+	"context"
 	"math"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -100,6 +101,10 @@ func resolveQuantile(method quantileMethod, isArray bool) func(call) (*Function,
 		}
 		if method.newSketches != nil {
 			function.StateType, function.NewAccumulator = column.String, func() Accumulator { return method.newSketches(options) }
+		} else {
+			function.slideFrames = func(ctx context.Context, frames []Frame, arguments []column.Vector, reserve Reserver) (column.Vector, error) {
+				return function.NewAccumulator().(quantileSlider).slideQuantiles(ctx, frames, arguments[0], reserve)
+			}
 		}
 		if isArray {
 			function.ResultType = column.ArrayOf(options.valueType)

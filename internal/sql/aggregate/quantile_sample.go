@@ -187,47 +187,58 @@ func (s *samples[T]) reserveValues(id uint32, count int) {
 }
 
 func (s *samples[T]) GatherResults(ctx context.Context, ids []uint32, _ int) column.Vector {
-	var exact []T
-	var interpolated []float64
 	const maximumSelections = 32 // One sort costs about as much.
-	isSorted := len(s.levels) > maximumSelections
+	results := quantileList[T]{quantileOptions: s.quantileOptions}
 	for _, id := range ids {
-		if isSorted {
-			sortUntilCancelled(ctx, s.values[id])
+		values := s.values[id]
+		if len(s.levels) > maximumSelections {
+			sortUntilCancelled(ctx, values)
+			getValue := func(rank int) T { return values[rank] }
+			results.addGroup(len(values), getValue, getValue)
+			continue
 		}
-		for _, level := range s.levels {
-			low, value := s.findQuantile(ctx, s.values[id], level, isSorted)
-			exact, interpolated = append(exact, low), append(interpolated, value)
-		}
+		results.addGroup(len(values), func(rank int) T {
+			if ctx.Err() == nil {
+				selectRank(values, rank)
+			}
+			return values[rank]
+		}, func(rank int) T { return slices.Min(values[rank:]) })
 	}
-	var results column.Vector = column.NewFixed(exact...)
-	if s.getResultType != nil {
-		results = convertFloats(interpolated, s.valueType)
-	}
-	return s.groupByRow(results)
+	return results.getVector()
 }
 
-// findQuantile returns the value at or before the position of level, and the interpolated value. It reorders values.
-func (s *samples[T]) findQuantile(ctx context.Context, values []T, level float64, isSorted bool) (low T, interpolated float64) {
-	if len(values) == 0 {
-		if s.valueType.Kind.IsFloat() && !s.isArray { // quantilesExact of no rows is zeros.
+// quantileList collects, for each level of each group, the value at or before its position and the interpolated value.
+type quantileList[T column.Number] struct {
+	*quantileOptions
+	exact        []T
+	interpolated []float64
+}
+
+// addGroup adds the quantiles of count values. Both functions return the value with a rank. getSuccessor is called
+// only for the rank after that of the last call of getValue.
+func (l *quantileList[T]) addGroup(count int, getValue, getSuccessor func(rank int) T) {
+	for _, level := range l.levels {
+		low, interpolated := T(0), math.NaN()
+		if count > 0 {
+			position := min(max(l.getPosition(level, count), 0), float64(count-1))
+			rank := int(position)
+			low = getValue(rank)
+			interpolated = float64(low)
+			if position != float64(rank) {
+				interpolated = float64(low)*(float64(rank+1)-position) + float64(getSuccessor(rank+1))*(position-float64(rank))
+			}
+		} else if l.valueType.Kind.IsFloat() && !l.isArray { // quantilesExact of no rows is zeros.
 			low = T(math.NaN())
 		}
-		return low, math.NaN()
+		l.exact, l.interpolated = append(l.exact, low), append(l.interpolated, interpolated)
 	}
-	position := min(max(s.getPosition(level, len(values)), 0), float64(len(values)-1))
-	rank := int(position)
-	if isSorted {
-		values = values[:min(rank+2, len(values))]
-	} else if ctx.Err() == nil {
-		selectRank(values, rank)
+}
+
+func (l *quantileList[T]) getVector() column.Vector {
+	if l.getResultType != nil {
+		return l.groupByRow(convertFloats(l.interpolated, l.valueType))
 	}
-	low = values[rank]
-	if position == float64(rank) {
-		return low, float64(low)
-	}
-	high := slices.Min(values[rank+1:])
-	return low, float64(low)*(float64(rank+1)-position) + float64(high)*(position-float64(rank))
+	return l.groupByRow(column.NewFixed(l.exact...))
 }
 
 // sortUntilCancelled sorts values in pieces, and returns early when ctx ends.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -223,6 +224,11 @@ func (x *execution) buildSource(ctx context.Context, pipeline *plan.Pipeline) (o
 		return stream, pipeline.Steps, err
 	}
 	shardSteps, coordinatorSteps := plan.Split(pipeline.Steps)
+	if feature := plan.FindVersion4Feature(shardSteps); feature != "" && source.Scope != plan.ThisNode {
+		if err := x.config.FormatVersion.Get().Require(clusterformat.Version4, feature+" on the shards"); err != nil {
+			return operator.Stream{}, nil, err
+		}
+	}
 	stream, err := x.distribute(ctx, source, shardSteps)
 	return stream, coordinatorSteps, err
 }

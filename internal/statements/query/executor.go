@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -48,6 +49,8 @@ type Config struct {
 	OpenSnapshot func(ctx context.Context, tableUUID string, options part.ReadOptions) (*part.Snapshot, error)
 	// MemoryLimitBytes bounds the memory of all queries on this node. 0 means 384 MiB for each core.
 	MemoryLimitBytes int64
+	// FormatVersion decides which steps and functions a fragment can have.
+	FormatVersion clusterformat.Source
 	// RunFragment wraps the work that this node does for a statement of another. It returns the result of
 	// run. A permanent error ends the statement, where another would move the fragment to the next replica.
 	RunFragment func(ctx context.Context, description Fragment, run func(context.Context) error) error
@@ -152,6 +155,15 @@ func (e *Executor) Describe(ctx context.Context, request Request) (fields []colu
 		return nil
 	})
 	return fields, err
+}
+
+// Explain returns the plan of request as lines of text. It runs only its scalar and IN subqueries.
+func (e *Executor) Explain(ctx context.Context, request Request) (lines []string, err error) {
+	_, err = e.execute(ctx, request, func(_ context.Context, _ *execution, statement *plan.Statement) error {
+		lines = statement.Explain()
+		return nil
+	})
+	return lines, err
 }
 
 // GetMemoryUsage returns the bytes that the running queries of this node have reserved.

@@ -20,6 +20,7 @@ const (
 	acceptsLambda
 	acceptsInterval
 	acceptsSet
+	needsFormatVersion4 // See NeedsFormatVersion4.
 )
 
 func getRequiredFlag(annotation any) flags {
@@ -101,7 +102,15 @@ func listDefinitions() []definition {
 		listMathFunctions(), listBitFunctions(), listHashFunctions(), listSearchFunctions(), listEnvironmentFunctions(),
 		listStringFunctions(), listEncodingFunctions(), listRegexpFunctions(), listURLFunctions(), listAddressFunctions(),
 		listArrayFunctions(), listArrayContentFunctions(), listMapFunctions(),
+		withFlags(needsFormatVersion4, slices.Concat(listJSONFunctions(), listSimpleJSONFunctions())),
 	)
+}
+
+func withFlags(added flags, definitions []definition) []definition {
+	for index := range definitions {
+		definitions[index].flags |= added
+	}
+	return definitions
 }
 
 func findDefinition(name string) *definition {
@@ -116,6 +125,12 @@ func List() []Info { return slices.Clone(infos) }
 
 // Exists reports whether name is a scalar function.
 func Exists(name string) bool { return findDefinition(name) != nil }
+
+// NeedsFormatVersion4 reports whether name is a function that a node of cluster format version 3 lacks.
+func NeedsFormatVersion4(name string) bool {
+	d := findDefinition(name)
+	return d != nil && d.flags&needsFormatVersion4 != 0
+}
 
 // withArguments returns a binder that calls name with the given literals after the arguments.
 func withArguments(name string, literals ...any) binder {

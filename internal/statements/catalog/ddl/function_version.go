@@ -3,6 +3,8 @@ package ddl
 import (
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/expr"
 )
 
 // recordFunctionVersions gives the expressions that a statement has added to table the current function version. previous is
@@ -25,4 +27,19 @@ func (p *planner) recordFunctionVersions(table, previous *schema.Table, hasNewTT
 			table.Columns[index].FunctionVersion = schema.CurrentFunctionVersion
 		}
 	}
+}
+
+// requireKnownFunctions refuses a stored expression that the previous release could not compile after a rollback.
+func (p *planner) requireKnownFunctions(table *schema.Table) error {
+	texts := append([]string{table.TTL}, table.PartitionBy...)
+	for _, c := range table.Columns {
+		texts = append(texts, c.Expression)
+	}
+	for _, text := range texts {
+		expression, _ := sql.ParseFormattedExpression(text) // Only an absent, empty expression fails, and nil has no function.
+		if function := expr.FindVersion4Function(expression); function != "" {
+			return p.FormatVersion.Get().Require(clusterformat.Version4, function+" in a table definition")
+		}
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -218,7 +219,7 @@ func (p *planner) createTable(statement *sql.CreateTable) error {
 	}
 	definition.UUID, definition.Database, definition.Name, definition.ShardCount = p.UUID, name.Database, name.Name, p.ShardCount
 	p.recordFunctionVersions(definition, &schema.Table{}, true)
-	if err := validateTable(definition, &schema.Table{}); err != nil {
+	if err := cmp.Or(validateTable(definition, &schema.Table{}), p.requireKnownFunctions(definition)); err != nil {
 		return err
 	}
 	table := &Table{Definition: definition, PassedFenceVersion: 1}
@@ -315,7 +316,7 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 			return err
 		}
 	}
-	return validateTable(&definition, stored)
+	return cmp.Or(validateTable(&definition, stored), p.requireKnownFunctions(&definition))
 }
 
 func (p *planner) describeCommand(altered *schema.Table, command sql.AlterCommand) {

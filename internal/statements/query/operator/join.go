@@ -51,7 +51,7 @@ func (e *Environment) applyJoin(input Stream, step *plan.Join) (Stream, error) {
 			return Stream{}, err
 		}
 	}
-	return Stream{Fields: fields, GetTotals: j.joinTotals(input), Run: func(ctx context.Context, newConsumer func() Consumer) error {
+	return Stream{Fields: fields, GetTotals: joinTotals(input, j.right), Run: func(ctx context.Context, newConsumer func() Consumer) error {
 		reservation := e.Memory.NewReservation()
 		defer reservation.Release()
 		var evaluators evaluatorList
@@ -92,11 +92,7 @@ func (j *hashJoin) buildTable(ctx context.Context, reservation *Reservation) err
 	}
 	keys, hasRepeatedKey := gatherByIndex(j.right.Block.Vectors, j.rightKeys), false
 	for row, id := range slices.Backward(j.nextRows) {
-		hasNull := slices.ContainsFunc(keys, func(key column.Vector) bool {
-			nullable, ok := key.(*column.Nullable)
-			return ok && nullable.Nulls[row] != 0
-		})
-		if !hasNull {
+		if !hasNull(keys, row) {
 			j.nextRows[row], j.firstRows[id] = j.firstRows[id], uint32(row)
 			hasRepeatedKey = hasRepeatedKey || j.nextRows[row] != noRow
 		}
@@ -104,6 +100,13 @@ func (j *hashJoin) buildTable(ctx context.Context, reservation *Reservation) err
 	j.isLookup = j.step.Kind == sql.LeftJoin && j.condition == nil &&
 		(j.step.Strictness == sql.JoinAny || j.step.Strictness == sql.JoinAll && !hasRepeatedKey)
 	return nil
+}
+
+func hasNull(keys []column.Vector, row int) bool {
+	return slices.ContainsFunc(keys, func(key column.Vector) bool {
+		nullable, ok := key.(*column.Nullable)
+		return ok && nullable.Nulls[row] != 0
+	})
 }
 
 func newDefaultBlock(fields []column.Field, rowCount int) *column.Block {

@@ -114,6 +114,14 @@ func (e *Environment) applyStep(input Stream, step plan.Step) (Stream, error) {
 		return e.applyCompute(input, step.Compute)
 	case step.ArrayJoin != nil:
 		return applyWithTotals(input, func(rows Stream) Stream { return e.applyArrayJoin(rows, step) }), nil
+	case step.Expand != nil:
+		return e.applyExpand(input, step.Expand), nil
+	case step.Fallback != nil:
+		return e.applyFallback(input, step.Fallback), nil
+	case step.Window != nil:
+		return e.applyWindow(input, step.Window)
+	case step.Join != nil && step.Join.AsOf != nil:
+		return e.applyAsOfJoin(input, step.Join), nil
 	case step.Join != nil:
 		return e.applyJoin(input, step.Join)
 	case step.Aggregate != nil:

@@ -29,16 +29,16 @@ func runUntilTotals(ctx context.Context, input Stream) error {
 }
 
 // joinTotals puts the totals of both sides of a join in one row. A side without totals has default values.
-func (j *hashJoin) joinTotals(left Stream) func() (*column.Block, error) {
-	if left.GetTotals == nil && j.right.Totals == nil {
+func joinTotals(left Stream, right plan.Data) func() (*column.Block, error) {
+	if left.GetTotals == nil && right.Totals == nil {
 		return nil
 	}
 	return func() (*column.Block, error) {
 		totals, err := left.FindTotals()
-		if err != nil || totals == nil && j.right.Totals == nil {
+		if err != nil || totals == nil && right.Totals == nil {
 			return nil, err
 		}
-		return concatenateColumns(cmp.Or(totals, newDefaultBlock(left.Fields, 1)), cmp.Or(j.right.Totals, newDefaultBlock(j.right.Fields, 1))), nil
+		return concatenateColumns(cmp.Or(totals, newDefaultBlock(left.Fields, 1)), cmp.Or(right.Totals, newDefaultBlock(right.Fields, 1))), nil
 	}
 }
 

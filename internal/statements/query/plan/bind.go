@@ -70,7 +70,7 @@ type binder struct {
 	columns    []scopeColumn // An unqualified name refers to its first column.
 	aliases    map[string]*alias
 	subqueries map[subqueryKey]subqueryResult
-	// separatesCopies says that two names of one column in a subquery must be two columns, for WITH FILL or for rand(name).
+	// separatesCopies says that two names of one column in a subquery must be two columns, for WITH FILL, grouping sets or rand(name).
 	separatesCopies bool
 	// activeAliases holds the aliases that are being resolved, innermost last.
 	activeAliases []*alias
@@ -78,6 +78,7 @@ type binder struct {
 	lambdaParameters []scopeColumn
 	lambdaAliases    map[string]sql.Expression // The values of the aliases that use one of lambdaParameters.
 	depth            int
+	windows          map[string]sql.Window // The WINDOW clause, with the parents applied.
 }
 
 func (b *binder) bind(e sql.Expression) (bound, error) {
@@ -107,6 +108,8 @@ func (b *binder) bindNode(e sql.Expression) (bound, error) {
 		return b.bindAlias(node.Name)
 	case *sql.Function:
 		return b.bindCall(node)
+	case *sql.WindowCall:
+		return b.bindWindowCall(node)
 	case *sql.Lambda:
 		return b.bindLambda(node)
 	case *sql.Parameter:
@@ -300,15 +303,21 @@ func (b *binder) bindCall(call *sql.Function) (bound, error) {
 		resolved.Name = inOperators[call.Name]
 	case isExists(call):
 		return bound{value: arguments[0].value, label: sql.NewCall(call.Name, arguments[0].label)}, nil
+	case call.RespectNulls && call.Distinct:
+		return bound{}, errcode.New(errcode.NotImplemented, "function %s with both DISTINCT and RESPECT NULLS is not supported", call.Name)
+	case call.RespectNulls:
+		resolved.Name += aggregate.RespectNullsSuffix
 	case call.Distinct && aggregate.IsFunction(call.Name):
 		resolved.Name = aggregate.AddDistinct(call.Name)
 	case call.Distinct:
 		return bound{}, errcode.New(errcode.SyntaxError, "function %s is not an aggregate function and does not accept DISTINCT", call.Name)
+	case isGroupingCall(call):
+		resolved.Name = "grouping"
 	}
 	resolved.Parameters, resolved.Arguments = listValues(parameters), listValues(arguments)
 	value, err := b.internCall(resolved)
 	label := &sql.Function{Name: call.Name, Parameters: listLabels(parameters), Arguments: listLabels(arguments), IsShorthand: call.IsShorthand}
-	if label.Distinct = call.Distinct && !call.IsShorthand; call.Distinct && call.IsShorthand {
+	if label.Distinct = call.Distinct && !call.IsShorthand; call.Distinct && call.IsShorthand || isGroupingCall(call) {
 		label.Name = resolved.Name
 	}
 	return bound{value: value, label: label}, err

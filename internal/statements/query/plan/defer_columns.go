@@ -55,7 +55,11 @@ func isSameOnEveryNode(e sql.Expression) bool {
 
 // AreRepeatable reports whether the expressions of steps have the same values for a row on every node and in every run.
 func AreRepeatable(steps []Step) bool {
-	var expressions []sql.Expression
+	return !slices.ContainsFunc(listExpressions(steps), func(e sql.Expression) bool { return !isSameOnEveryNode(e) })
+}
+
+// listExpressions returns the expressions that steps evaluate for rows. An element can be nil.
+func listExpressions(steps []Step) (expressions []sql.Expression) {
 	for _, step := range steps {
 		if step.Filter != nil {
 			expressions = append(expressions, step.Filter.Expression)
@@ -67,5 +71,5 @@ func AreRepeatable(steps []Step) bool {
 			expressions = append(expressions, computed.Expression.Expression)
 		}
 	}
-	return !slices.ContainsFunc(expressions, func(e sql.Expression) bool { return !isSameOnEveryNode(e) })
+	return expressions
 }

@@ -12,9 +12,12 @@ import (
 
 // addAggregation adds GROUP BY, the aggregate functions and HAVING.
 func (s *selectAnalyzer) addAggregation(c *clauses) error {
-	calls := findCalls(isAggregateCall, slices.Concat(listValues(c.selected), []sql.Expression{c.having}, c.orderBy, c.limitBy)...)
-	keys := s.listGroupingKeys(c)
-	if calls == nil && keys == nil {
+	calls := findCalls(isAggregateCall, append(c.listFinalExpressions(), c.having)...)
+	if err := s.resolveGrouping(c); err != nil {
+		return err
+	}
+	keys := s.grouping.keys
+	if calls == nil && keys == nil && s.grouping.sets == nil {
 		if s.query.WithTotals {
 			return errcode.New(errcode.NotImplemented, "WITH TOTALS needs GROUP BY or an aggregate function")
 		}
@@ -37,15 +40,20 @@ func (s *selectAnalyzer) addAggregation(c *clauses) error {
 			step.Keys = append(step.Keys, s.computed[key])
 		}
 		// A constant key stays a constant, because some functions need constant arguments.
-		if _, isLiteral := key.(*sql.Literal); isLiteral {
+		if _, isLiteral := key.(*sql.Literal); isLiteral || s.grouping.sets != nil && s.isFolded(key) {
 			delete(results, key)
 		}
 	}
 	for _, call := range calls {
-		resolved, err := s.resolveAggregateCall(call)
+		resolved, err := s.describeCall(call)
 		if err != nil {
 			return err
 		}
+		function, err := s.resolveAggregate(resolved)
+		if err != nil {
+			return err
+		}
+		resolved.Name = s.newName(call.Name+"()", function.ResultType)
 		step.Calls, results[call] = append(step.Calls, resolved), resolved.Name
 		if s.hasNonNullableTuple(call, resolved.Name) {
 			if err := s.replaceNullResult(call, results); err != nil {
@@ -53,7 +61,11 @@ func (s *selectAnalyzer) addAggregation(c *clauses) error {
 			}
 		}
 	}
-	s.pipeline.addStep(Step{Aggregate: step})
+	if s.grouping.sets == nil {
+		s.pipeline.addStep(Step{Aggregate: step})
+	} else if err := s.addGroupingSets(c, step, results); err != nil {
+		return err
+	}
 	s.computed, s.isAggregated = results, true
 	return s.addHaving(c, step)
 }
@@ -93,7 +105,10 @@ func (s *selectAnalyzer) listGroupingKeys(c *clauses) []sql.Expression {
 	}
 	for _, item := range c.selected {
 		sql.Walk(item.value, func(e sql.Expression) bool {
-			calls := findCalls(isAggregateCall, e)
+			if windowCalls := findWindowCalls(e); windowCalls != nil {
+				return e != windowCalls[0]
+			}
+			calls := findCalls(func(call *sql.Function) bool { return isAggregateCall(call) || isGroupingCall(call) }, e)
 			if _, isLambda := e.(*sql.Lambda); calls == nil && !isLambda && s.canDifferBetweenRows(e) {
 				keys = append(keys, e)
 			}
@@ -105,7 +120,7 @@ func (s *selectAnalyzer) listGroupingKeys(c *clauses) []sql.Expression {
 
 func (s *selectAnalyzer) canDifferBetweenRows(e sql.Expression) bool {
 	return slices.ContainsFunc(listNames(e), func(name string) bool { return !s.constants[name] }) ||
-		findCalls(isArrayJoinCall, e) != nil || !isDeterministic(e) || !isSameOnEveryNode(e) && s.pipeline.readsSeveralNodes()
+		findCalls(isArrayJoinCall, e) != nil || findWindowCalls(e) != nil || !isDeterministic(e) || !isSameOnEveryNode(e) && s.pipeline.readsSeveralNodes()
 }
 
 func (p *Pipeline) readsSeveralNodes() bool {
@@ -114,9 +129,9 @@ func (p *Pipeline) readsSeveralNodes() bool {
 		slices.ContainsFunc(source.Union, (*Pipeline).readsSeveralNodes)
 }
 
-// resolveAggregateCall describes a call whose arguments are materialized.
-func (s *selectAnalyzer) resolveAggregateCall(call *sql.Function) (AggregateCall, error) {
-	resolved := AggregateCall{Function: call.Name}
+// describeCall describes a call whose arguments are materialized. The result has no Name yet.
+func (s *selectAnalyzer) describeCall(call *sql.Function) (AggregateCall, error) {
+	resolved := AggregateCall{Function: call.Name, Arguments: s.getComputedNames(call.Arguments)}
 	for _, parameter := range call.Parameters {
 		number, err := s.evaluateNumber(parameter, "a parameter of "+call.Name)
 		if err != nil {
@@ -124,15 +139,19 @@ func (s *selectAnalyzer) resolveAggregateCall(call *sql.Function) (AggregateCall
 		}
 		resolved.Parameters = append(resolved.Parameters, number)
 	}
-	var types []*column.Type
-	for _, argument := range call.Arguments {
-		resolved.Arguments, types = append(resolved.Arguments, s.computed[argument]), append(types, s.types[s.computed[argument]])
-	}
-	function, err := aggregate.Resolve(call.Name, resolved.Parameters, types)
-	if err == nil {
-		resolved.Name = s.newName(call.Name+"()", function.ResultType)
-	}
-	return resolved, err
+	return resolved, nil
+}
+
+func (s *selectAnalyzer) getComputedNames(expressions []sql.Expression) []string {
+	return column.MapSlice(expressions, func(e sql.Expression) string { return s.computed[e] })
+}
+
+func (a *analyzer) getColumnTypes(names []string) []*column.Type {
+	return column.MapSlice(names, func(name string) *column.Type { return a.types[name] })
+}
+
+func (a *analyzer) resolveAggregate(call AggregateCall) (*aggregate.Function, error) {
+	return aggregate.Resolve(call.Function, call.Parameters, a.getColumnTypes(call.Arguments))
 }
 
 func (s *selectAnalyzer) addHaving(c *clauses, step *Aggregate) error {

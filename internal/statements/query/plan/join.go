@@ -91,7 +91,7 @@ func (s *selectAnalyzer) addJoin(clause sql.Join) error {
 	if clause.Kind == sql.CrossJoin {
 		join.Kind = sql.InnerJoin
 	}
-	if join.Strictness != sql.JoinAll && join.Kind != sql.LeftJoin && (join.Kind != sql.InnerJoin || join.Strictness != sql.JoinAny) {
+	if join.Strictness != sql.JoinAll && join.KeepsRightRows() {
 		return errcode.New(errcode.NotImplemented, "%s %s JOIN is not supported", join.Kind, join.Strictness)
 	}
 	right, rightColumns, err := s.analyzeSource(clause.Source)
@@ -115,6 +115,9 @@ func (s *selectAnalyzer) addJoin(clause sql.Join) error {
 	}
 	if clause.On != nil {
 		err = s.analyzeJoinCondition(join, clause.On, leftCount)
+	}
+	if join.Strictness == sql.JoinAsOf && err == nil {
+		err = s.completeAsOfJoin(join)
 	}
 	s.columns = append(keys, s.columns...)
 	s.pipeline.addStep(Step{Join: join})
@@ -281,23 +284,34 @@ func (s *selectAnalyzer) analyzeJoinCondition(join *Join, condition sql.Expressi
 		if right, err = s.guardJoinKey(right, operands, index, s.columns[leftCount:]); err != nil {
 			return err
 		}
-		leftNames, err := s.materialize([]sql.Expression{left}, "JOIN ON")
-		if err != nil {
+		if err := s.addComputedJoinKey(join, left, right); err != nil {
 			return err
 		}
-		rightNames, err := s.addColumns(join.Right, right)
-		if err != nil {
-			return err
-		}
-		if err := s.addJoinKey(join, leftNames[0], rightNames[0]); err != nil {
-			return err
-		}
+	}
+	if join.Strictness == sql.JoinAsOf {
+		return s.addAsOfInequality(join, others, s.columns[leftCount:])
 	}
 	join.Condition = Expression{JoinConjunction(others)}
 	if join.Strictness == sql.JoinAny && join.Kind == sql.InnerJoin && others != nil {
 		return errcode.New(errcode.NotImplemented, "INNER ANY JOIN is supported only with equalities in ON")
 	}
 	return nil
+}
+
+// addComputedJoinKey is addJoinKey for a pair of resolved expressions.
+func (s *selectAnalyzer) addComputedJoinKey(join *Join, left, right sql.Expression) error {
+	leftNames, err := s.materialize([]sql.Expression{left}, "JOIN ON")
+	if err != nil {
+		return err
+	}
+	if name, isColumn := s.getColumnName(right); isColumn {
+		return s.addJoinKey(join, leftNames[0], name)
+	}
+	rightNames, err := s.addColumns(join.Right, right)
+	if err != nil {
+		return err
+	}
+	return s.addJoinKey(join, leftNames[0], rightNames[0])
 }
 
 // guardJoinKey returns key, which is a side of operands[keyIndex]. If it can fail, the result is NULL in the rows that

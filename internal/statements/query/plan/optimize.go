@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 )
@@ -209,7 +210,8 @@ func (s *Step) hasCondition() bool {
 
 // acceptsRightFilter reports whether a filter on names can be applied to the right side instead of the result.
 func (j *Join) acceptsRightFilter(names, leftColumns []string) bool {
-	return j.Kind == sql.InnerJoin && !slices.ContainsFunc(names, func(name string) bool { return slices.Contains(leftColumns, name) })
+	return j.Kind == sql.InnerJoin && j.AsOf == nil &&
+		!slices.ContainsFunc(names, func(name string) bool { return slices.Contains(leftColumns, name) })
 }
 
 // renameColumns returns e with each column of union replaced by the corresponding one of branch.
@@ -271,6 +273,10 @@ func (s *Step) listDefinedColumns() []string {
 	switch {
 	case s.ArrayJoin != nil:
 		return s.ArrayJoin.Elements
+	case s.Expand != nil:
+		return append(slices.Clone(s.Expand.Copies), s.Expand.SetName)
+	case s.Window != nil:
+		return column.MapSlice(s.Window.Calls, func(call WindowCall) string { return call.Name })
 	case s.Join != nil:
 		return s.Join.Right.listDefinedColumns()
 	case s.Aggregate != nil:
@@ -299,8 +305,16 @@ func (s *Step) ListUsedNames() []string {
 		return listNames(s.Filter.Expression)
 	case s.ArrayJoin != nil:
 		return s.ArrayJoin.Arrays
+	case s.Expand != nil:
+		return s.Expand.Keys
+	case s.Window != nil:
+		return s.Window.listUsedNames()
 	case s.Join != nil:
-		return slices.Concat(s.Join.LeftKeys, s.Join.RightKeys, listNames(s.Join.Condition.Expression), []string{s.Join.RightName})
+		names := slices.Concat(s.Join.LeftKeys, s.Join.RightKeys, listNames(s.Join.Condition.Expression), []string{s.Join.RightName})
+		if asOf := s.Join.AsOf; asOf != nil {
+			names = append(names, asOf.LeftKey, asOf.RightKey)
+		}
+		return names
 	case s.Aggregate != nil:
 		names := slices.Clone(s.Aggregate.Keys)
 		for _, call := range s.Aggregate.Calls {
@@ -383,6 +397,10 @@ func (s *Step) removeUnusedColumns() bool {
 			return !isOutput[call.Name]
 		})
 	}
+	if s.Window != nil {
+		s.Window.Calls = slices.DeleteFunc(s.Window.Calls, func(call WindowCall) bool { return !isOutput[call.Name] })
+		return len(s.Window.Calls) > 0
+	}
 	if s.Compute == nil {
 		return true
 	}
@@ -443,7 +461,8 @@ func Split(steps []Step) (shardSteps, coordinatorSteps []Step) {
 
 // isRowLocal reports whether the step handles each row independently of the others.
 func (s *Step) isRowLocal() bool {
-	return s.Filter != nil || s.Compute != nil || s.ArrayJoin != nil || s.Join != nil && !s.Join.NeedsAllRows() && !s.Join.Right.hasTotals()
+	return s.Filter != nil || s.Compute != nil || s.ArrayJoin != nil || s.Expand != nil ||
+		s.Join != nil && !s.Join.NeedsAllRows() && !s.Join.Right.hasTotals()
 }
 
 // hasTotals reports whether the result can have a row of WITH TOTALS, which exists on the coordinator only.

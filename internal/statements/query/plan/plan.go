@@ -90,7 +90,10 @@ type Step struct {
 	Compute   []NamedExpression // Adds columns.
 	ArrayJoin *ArrayJoin
 	Join      *Join
+	Expand    *Expand
 	Aggregate *Aggregate
+	Fallback  *Fallback `cbor:"-"`
+	Window    *Window   `cbor:"-"`
 	Distinct  *Distinct
 	Sort      *Sort
 	Fill      *Fill
@@ -129,6 +132,7 @@ type Join struct {
 	Condition           Expression // Optional. It must also hold for a pair to match.
 	// CopyKeys gives the LeftKeys of an unmatched right row the values of its RightKeys, for USING.
 	CopyKeys bool
+	AsOf     *AsOf // Set for the strictness ASOF.
 
 	movedConditionCount int // The conditions of later filters that have moved to Right.
 }
@@ -218,6 +222,7 @@ const (
 	ConstantData DataKind = iota // A parameter or a scalar subquery: one column with one row.
 	SetData                      // The right side of IN.
 	JoinData                     // The right side of a join.
+	FallbackData                 // The rows of a Fallback. The columns that it lacks have default values.
 )
 
 // Statement is an analyzed SELECT.

@@ -9,6 +9,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/aggregate"
 	"lodestone.example/lodestone.git/internal/sql/expr"
+	"lodestone.example/lodestone.git/internal/sql/window"
 )
 
 // selectAnalyzer builds the pipeline of one SELECT without UNION ALL, clause by clause.
@@ -21,6 +22,7 @@ type selectAnalyzer struct {
 	// isAggregated says that the columns of FROM are no longer available, except as keys in computed.
 	isAggregated bool
 	factored     map[sql.Expression]sql.Expression // See factorAggregates.
+	grouping     grouping                          // Set with isAggregated.
 }
 
 // clauses holds the resolved expressions of the clauses that follow WHERE.
@@ -28,7 +30,13 @@ type clauses struct {
 	selected                  []bound
 	groupBy, orderBy, limitBy []sql.Expression
 	orderItems                []sql.OrderItem // One for each of orderBy.
-	having                    sql.Expression
+	groupingSets              [][]sql.Expression
+	having, qualify           sql.Expression
+}
+
+// listFinalExpressions returns the expressions that are evaluated after HAVING.
+func (c *clauses) listFinalExpressions() []sql.Expression {
+	return slices.Concat(listValues(c.selected), []sql.Expression{c.qualify}, c.orderBy, c.limitBy)
 }
 
 func (a *analyzer) analyzeSelect(query *sql.Select, with *withScope) (relation, error) {
@@ -44,7 +52,7 @@ func (a *analyzer) analyzeSelect(query *sql.Select, with *withScope) (relation, 
 	if err := a.reserveBytes(scopeBytes); err != nil {
 		return relation{}, err
 	}
-	for _, addClause := range []func() error{s.registerAliases, s.addFrom, s.addWhere} {
+	for _, addClause := range []func() error{s.registerWindows, s.registerAliases, s.addFrom, s.addWhere} {
 		if err := addClause(); err != nil {
 			return relation{}, err
 		}
@@ -53,7 +61,7 @@ func (a *analyzer) analyzeSelect(query *sql.Select, with *withScope) (relation, 
 	if err != nil {
 		return relation{}, err
 	}
-	for _, addClause := range []func(*clauses) error{s.addAggregation, s.addProjection, s.addOrderBy, s.addLimits} {
+	for _, addClause := range []func(*clauses) error{s.addAggregation, s.addWindows, s.addProjection, s.addOrderBy, s.addLimits} {
 		if err := addClause(resolved); err != nil {
 			return relation{}, err
 		}
@@ -71,14 +79,20 @@ func (a *analyzer) analyzeSelect(query *sql.Select, with *withScope) (relation, 
 }
 
 func (s *selectAnalyzer) isConstant(e sql.Expression) bool {
-	isVariable := func(call *sql.Function) bool { return isSpecialCall(call) || call.Name == "materialize" }
+	isVariable := func(call *sql.Function) bool {
+		return isSpecialCall(call) || isGroupingCall(call) || call.Name == "materialize"
+	}
 	return !slices.ContainsFunc(listNames(e), func(name string) bool { return !s.constants[name] && !s.constantColumns[name] }) &&
-		findCalls(isVariable, e) == nil && isDeterministic(e)
+		findCalls(isVariable, e) == nil && findWindowCalls(e) == nil && isDeterministic(e)
 }
 
 func (s *selectAnalyzer) registerAliases() error {
 	query := s.query
-	expressions := slices.Concat(query.Columns, query.GroupBy, []sql.Expression{query.Where, query.Having})
+	expressions := slices.Concat(query.Columns, query.GroupBy, slices.Concat(query.GroupingSets...))
+	expressions = append(expressions, query.Where, query.Having, query.Qualify)
+	for _, definition := range query.Windows {
+		expressions = append(expressions, &sql.WindowCall{Window: definition.Window})
+	}
 	for _, item := range query.OrderBy {
 		expressions = append(expressions, item.Expression)
 	}
@@ -94,7 +108,8 @@ func (s *selectAnalyzer) registerAliases() error {
 		}
 	}
 	s.inheritAliases()
-	s.separatesCopies = findCalls(isRandomCall, expressions...) != nil || slices.ContainsFunc(query.OrderBy, func(item sql.OrderItem) bool { return item.Fill != nil })
+	s.separatesCopies = findCalls(isRandomCall, expressions...) != nil || query.Subtotals != sql.NoSubtotals || query.GroupingSets != nil ||
+		slices.ContainsFunc(query.OrderBy, func(item sql.OrderItem) bool { return item.Fill != nil })
 	return nil
 }
 
@@ -163,12 +178,18 @@ func (s *selectAnalyzer) bindClauses() (*clauses, error) {
 	if c.groupBy, err = s.bindKeys(query.GroupBy, c.selected, "GROUP BY"); err != nil {
 		return nil, err
 	}
-	if query.Having != nil {
-		having, err := s.bind(query.Having)
+	for _, set := range query.GroupingSets {
+		keys, err := s.bindKeys(set, c.selected, "GROUPING SETS")
 		if err != nil {
 			return nil, err
 		}
-		c.having = having.value
+		c.groupingSets = append(c.groupingSets, keys)
+	}
+	if c.having, err = s.bindOptional(query.Having); err != nil {
+		return nil, err
+	}
+	if c.qualify, err = s.bindOptional(query.Qualify); err != nil {
+		return nil, err
 	}
 	for _, item := range query.OrderBy {
 		keys := listValues(c.selected)
@@ -183,6 +204,15 @@ func (s *selectAnalyzer) bindClauses() (*clauses, error) {
 		c.limitBy, err = s.bindKeys(query.LimitBy.Keys, c.selected, "LIMIT BY")
 	}
 	return c, err
+}
+
+// bindOptional returns the resolved value of e, or nil if e is nil.
+func (b *binder) bindOptional(e sql.Expression) (sql.Expression, error) {
+	if e == nil {
+		return nil, nil
+	}
+	result, err := b.bind(e)
+	return result.value, err
 }
 
 // bindKeys resolves keys, of which an integer is a position in selected. A negative one counts from the end.
@@ -255,7 +285,8 @@ func rejectCalls(e sql.Expression, clause string, matches func(*sql.Function) bo
 
 // rewrite returns e in terms of the columns at the end of the pipeline. It adds a step for each arrayJoin.
 func (s *selectAnalyzer) rewrite(e sql.Expression, clause string) (sql.Expression, error) {
-	if name, ok := s.computed[e]; ok && (s.isAggregated || len(findCalls(isArrayJoinCall, e)) > 0 || !isDeterministic(e)) {
+	windowCall, isWindowCall := e.(*sql.WindowCall)
+	if name, ok := s.computed[e]; ok && (s.isAggregated || isWindowCall || len(findCalls(isArrayJoinCall, e)) > 0 || !isDeterministic(e)) {
 		return sql.NewIdentifier(name), nil
 	}
 	if replacement, ok := s.factored[e]; ok && s.isAggregated {
@@ -268,6 +299,12 @@ func (s *selectAnalyzer) rewrite(e sql.Expression, clause string) (sql.Expressio
 	}
 	call, _ := e.(*sql.Function)
 	switch {
+	case isWindowCall:
+		return nil, errcode.New(errcode.IllegalAggregation, "window function %s is not allowed in %s", windowCall.Function.Name, clause)
+	case call != nil && isGroupingCall(call):
+		return s.rewriteGroupingCall(call, clause)
+	case call != nil && window.IsFunction(call.Name):
+		return nil, errcode.New(errcode.BadArguments, "window function %s needs an OVER clause", call.Name)
 	case call != nil && isAggregateCall(call):
 		return nil, rejectCalls(call, clause, isAggregateCall)
 	case call != nil && !isArrayJoinCall(call) && !expr.IsFunction(call.Name):
