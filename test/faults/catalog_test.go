@@ -150,7 +150,7 @@ func TestEmptyDirectoriesStartNoCatalogOverRegistry(t *testing.T) {
 	}
 	f.startNodes(f.Nodes...)
 	f.requireRefusedDDL(f.Nodes[0], "the registry records")
-	f.requireCommand("status", 3, "(catalog)", "own data directory")
+	f.requireCommand("status", 3, "(catalog)", "Start each node on its current disk")
 	for index, node := range f.Nodes {
 		replaceDisk(t, node, disks[index])
 	}
