@@ -1,6 +1,6 @@
 # The cost of merging in a drain
 
-This entry describes commit 4651145. That work is not in the product.
+This entry describes commit 4651145. Its selection of merges is not in the product. Its faster merge [is](../kernel-port.md).
 
 ## Problem
 
@@ -35,29 +35,9 @@ never gave the gain of 80, so they waited for pressure.
 The first version merged 50 million rows of 42 in a drill on a saturated disk. Under pressure, a run of an earlier result and 99 small parts
 was not twice as costly as the segment behind it, and so won as the earlier run. A full segment now beats a costlier run that contains its start.
 
-## The mechanism
-
-`BenchmarkRun` with 32 parts of 30,000 rows, unless stated. The variants ran at the same time on one core, as in `part-merging.md`.
-
-| Change, each by itself | Change in time, for each run |
-| --- | --- |
-| Sort in batches between sampled keys; decode tiles of 32,768 rows from resumable streams; gather by 16-bit indexes | -4%, -10%, -11%, -3% |
-| Of that, the tiles (measured after the next two rows) | -2%, -7%, -4%, -8% |
-| Pack keys and find their runs with AVX-512 | -3%, -8%, -6%, -7% |
-| Strings: the first occurrence is the ID; count by entry; prefetch 32 lines ahead; copy a dictionary whole | -13%, -9%, -5%, -12% |
-| Copy 16 consecutive rows at once | 0%, -2%, -1%, -2%; -9% in one run with rows in key order |
-| No branch on the length of a short array (`orders`) | -2%, -7%, -6% |
-| Read a source of up to 128 KiB at once (100 parts of 100 rows) | -25%, -29%, -28%; with 1,000 rows -11%, -10%, -11% |
-| Dropped: tiles of 2 granules | +5%, +4%, +1%, +5% |
-| Dropped: tiles of 6 granules, sort batches of 32,768 rows, writes of 128 KiB | Each within 3%, in both directions |
-
-I expected the tiles to be the large gain, because a third of the profile looked like waiting for memory. Their first version, with 32-bit indexes, gained
-nothing on `ads.events`. A test in C showed why: a gather from 37 ascending streams takes 0.3 to 0.4 ns per value whether they span 32 KB or 4 MB.
-Huge pages for the whole heap changed the time by +1%, -8% and -3%, and were not pursued.
-
 ## Result
 
-Nanoseconds per row in three runs. "Start" is 9e569eb. "Without" is f9549e3 with the changes of this page reverted, so it has the vector kernels
+Nanoseconds per row in three runs. "Start" is 9e569eb. "Without" is f9549e3 with the selection and the faster merge reverted, so it has the vector kernels
 and direct writes. The last two rows ran alternately, and the others at the same time.
 
 | Sources | Start | Without | With |
@@ -89,19 +69,3 @@ Costs:
 - **Stored bytes** of equal merges agree within 0.2% with and without these changes.
 - **Later merges.** The results have 1 million rows in place of 2.6 million. One more pass of 100 reaches the largest part size from either.
 - **Memory.** A merge adds up to 200 KiB for each of 128 sources, and 8 MiB of small sources. It no longer holds sort words or a numeric value column for a whole segment.
-
-## Roofline
-
-Nanoseconds per row for 32 x 30,000 from the page cache, without the write and the read back: the fifth percentile of each step's times. The limits are estimates from
-0.3 ns for a gathered value, 0.05 ns for a vector pass over one, 11 GB/s for a copy, and 11 ns for an independent cache miss.
-
-| Step | Start | Now | Limit | The limit's basis |
-| --- | ---: | ---: | ---: | --- |
-| Order | 18.8 | 11.4 | 4 | 3 radix passes over 0.4 runs, 4 scalar passes over the rows, and the decoding of 3 keys |
-| Three random IDs | 11.1 | 7.3 | 5 | Two copies of 24 bytes, and 3 gathers |
-| `page_url` | 37.7 | 20.6 | 13 | One miss (slot, comparison or literal), and two copies |
-| The other 15 columns | 42.8 | 21.5 | 9 | A gather and 3 vector passes each, and two copies of 11 bytes |
-| Total | 110.4 | 60.8 | 31 | |
-
-The order and the narrow columns remain above twice their limit. The order also copies each batch's keys, and derives two permutations from it. The
-narrow columns pay a header and several calls for each frame of 256 values, on both sides.
