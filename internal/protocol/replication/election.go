@@ -58,6 +58,7 @@ type electionState struct {
 	// blockingReason and waitingFor say why the last campaign could not succeed.
 	blockingReason string
 	waitingFor     manifest.ReplicaSet
+	blockedUntil   time.Duration // The end of the random delay after that campaign, or 0.
 }
 
 type phase uint8
@@ -165,11 +166,15 @@ func (g *Group) acceptLeader(message Message, isLeader, isRegistryUnreachable bo
 func (g *Group) forgetLeader() {
 	g.hint.process = 0
 	g.election.notBefore = g.clock.Elapsed + g.getCampaignDelay(g.hint.replica)
+	if g.election.blockingReason != "" { // With a slow registry, the hint of each blocked campaign expires before its end.
+		g.election.notBefore = max(g.election.notBefore, g.election.blockedUntil)
+	}
 }
 
 func (g *Group) hasWorkingLeader() bool { return g.hint.process != 0 && !g.hint.isRegistryUnreachable }
 
 func (g *Group) handlePeerChange() {
+	g.election.blockedUntil = 0
 	if g.hint.process != 0 && g.peers[g.hint.replica] != g.hint.process {
 		g.forgetLeader()
 	} else if g.election.blockingReason != "" {
@@ -351,7 +356,7 @@ func (g *Group) decide(reports [replicaCount]*Report) (decision Decision, mayPro
 	}
 	g.election.blockingReason, g.election.waitingFor = decision.BlockingReason, decision.WaitingFor
 	if decision.BlockingReason != "" {
-		g.abandonCandidacy(g.getBlockedDelay())
+		g.abandonBlockedCandidacy()
 		return decision, false
 	}
 	isBehind := reports[g.config.Replica].Last != reports[decision.Replica].Last
@@ -362,12 +367,14 @@ func (g *Group) decide(reports [replicaCount]*Report) (decision Decision, mayPro
 	return decision, true
 }
 
-// getBlockedDelay returns the time until a blocked campaign is repeated. A command or a change of the peers ends it sooner.
-func (g *Group) getBlockedDelay() time.Duration {
-	if g.candidacy.command != nil || g.config.MaxBlockedJitter == 0 {
-		return blockedRetryDelay
+// abandonBlockedCandidacy paces a group that waits for a replica or an operator. A command or a change of the peers ends the delay.
+func (g *Group) abandonBlockedCandidacy() {
+	delay := blockedRetryDelay
+	if g.election.blockedUntil = 0; g.candidacy.command == nil && g.config.MaxBlockedJitter > 0 {
+		delay += time.Duration(g.config.Random() % uint64(g.config.MaxBlockedJitter))
+		g.election.blockedUntil = g.clock.Elapsed + delay
 	}
-	return blockedRetryDelay + time.Duration(g.config.Random()%uint64(g.config.MaxBlockedJitter))
+	g.abandonCandidacy(delay)
 }
 
 // claimEpoch fences the previous leader and picks one winner among concurrent candidates. The guard
