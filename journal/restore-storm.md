@@ -56,6 +56,7 @@ The first bound of the test, 15 calls for each node, ignored that a cold start l
 
 ## Open
 
+[The load on etcd](etcd-overload.md) and [the fan-out](fan-out.md) continue this work.
+
 - `lodestone restore` and `ON CLUSTER` still call every group, so running them on all nodes at once is quadratic.
-- A DDL statement and `status` still make one node call all others.
 - A cancelled stream, such as a query's fragment, still closes its connection.
