@@ -53,7 +53,7 @@ column for a whole segment. A merge of 32 x 30,000 rows allocates 1.36 MB in pla
 
 ## Checks
 
-- **Across builds.** For each piece, it and 76083bc built and merged 523 parts of 78 random tables: all 39 types of `vectortest` as key and as value, NULLs, strings of
+- **Across builds.** For each piece, it and 76083bc built and merged 523 parts of 78 random tables: all 39 types of `vectortest`, random sort keys, NULLs, strings of
   several hundred kB, and the three compressions. Each build verified the other's parts and merged them. Rows, sparse indexes and granule bounds agreed, and the total sizes
   were within 0.01%. Not all files are byte-identical, which the format does not promise. `TestBuildsReadAndMergeEachOthersParts` does the same through SQL, over an upgrade
   and a rollback, and repeats every insert without a token to check its hash.
