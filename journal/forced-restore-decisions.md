@@ -58,4 +58,4 @@ history. Before this rule a replica that returned in time made the flag harmless
 | Option | Result |
 | --- | --- |
 | Let the oracle accept the loss, because the flag permits it | Rejected: the operator had not seen the choice. |
-| `--keep-history NODE`, like `--keep-catalog` | Chosen. `--assume-lost` waits, and both seeds pass without a change of the oracle's rule. |
+| `--keep-history NODE`, like `--keep-catalog` | Chosen. `--assume-lost` waits, and both seeds, and the four that 50,000 further schedules found, pass without a change of the oracle's rule. |
