@@ -217,8 +217,17 @@ func runTwoShardsApart(s script) {
 func runNonVoter(s script) {
 	s.start()
 	last := s.listReplicas(6)[2]
-	s.cutOff(statementTime, last)
+	s.cutOff(outageTime, last)
+	// No poll may bring the entry before the confirmation has returned.
+	fetchDelay := outageTime
+	s.delayRequest = func(source, _ *simulatedNode, request any) time.Duration {
+		if _, isFetch := request.(*fetchRequest); isFetch && source == last {
+			return fetchDelay
+		}
+		return 0
+	}
 	s.mustExecute(s.listReplicas(6)[0], addColumnKind)
+	last.cutUntil, fetchDelay = time.Time{}, 100*time.Millisecond
 	s.mustExecute(last, dropPartitionKind)
 }
 
@@ -300,8 +309,14 @@ func runClientDisconnects(s script) {
 func runPowerLossAndWipe(s script) {
 	author, other, _ := s.start()
 	author.fullUntil = time.Now().Add(time.Second)
+	s.delayRequest = func(_, _ *simulatedNode, request any) time.Duration {
+		if _, isNotification := request.(*notifyRequest); isNotification {
+			return outageTime
+		}
+		return 0
+	}
 	s.commitAndCutOff(author, addColumnKind)
-	author.cutUntil = time.Time{}
+	author.cutUntil, s.delayRequest = time.Time{}, nil
 	s.wipeRegistry()
 	s.restartNodes(s.nodes...)
 	s.mustExecute(other, dropPartitionKind)
@@ -505,7 +520,8 @@ func runNewVoters(s script) {
 		accept, isAccept := request.(*consensus.AcceptRequest)
 		_, isFetch := request.(*fetchRequest)
 		_, isReport := request.(*struct{})
-		if isAccept && accept.Vote.Entry != nil && target.Shard == 1 || (isFetch || isReport) && source.Shard == 1 && target.Shard > 1 {
+		_, isNotification := request.(*notifyRequest)
+		if (isAccept && accept.Vote.Entry != nil || isNotification && source.Shard > 1) && target.Shard == 1 || (isFetch || isReport) && source.Shard == 1 && target.Shard > 1 {
 			return outageTime
 		}
 		return 0
