@@ -50,15 +50,18 @@ func (g *group) decideAfterDelay() {
 	}
 }
 
-// chooseForcedBranch makes command keep the newest journal, if the status asks to choose between two forced restores.
-// Their clocks are correct in a random schedule.
+// chooseForcedBranch makes command keep the newest of the journals that the status offers, if it asks to choose between two
+// forced restores. Their clocks are correct in a random schedule.
 func (g *group) chooseForcedBranch(command replication.RestoreCommand) replication.RestoreCommand {
-	newest := slices.MaxFunc(g.nodes[:], func(a, b *node) int { return a.machine.GetVoteReport().Last.Compare(b.machine.GetVoteReport().Last) })
-	for _, n := range g.nodes {
-		if strings.Contains(n.machine.GetStatus().Reason, "--keep-history "+names[newest.replica]+"`") {
-			g.recordCoverage("choice of a forced branch")
-			command.KeptHistory = manifest.ReplicaSet(0).With(newest.replica)
-		}
+	offered := slices.DeleteFunc(slices.Clone(g.nodes[:]), func(candidate *node) bool {
+		return !slices.ContainsFunc(g.nodes[:], func(n *node) bool {
+			return strings.Contains(n.machine.GetStatus().Reason, "--keep-history "+names[candidate.replica]+"`")
+		})
+	})
+	if len(offered) > 0 {
+		g.recordCoverage("choice of a forced branch")
+		newest := slices.MaxFunc(offered, func(a, b *node) int { return a.machine.GetVoteReport().Last.Compare(b.machine.GetVoteReport().Last) })
+		command.KeptHistory = manifest.ReplicaSet(0).With(newest.replica)
 	}
 	return command
 }

@@ -69,11 +69,19 @@ func (n *node) resolveHeldFiles(isCommand bool) {
 			continue
 		}
 		file.Inserts = slices.DeleteFunc(file.Inserts, func(insert replay.Insert) bool {
-			return isCommand && n.oracle.getRow(r.findRecord(file, insert.Block).key).acknowledged == nil
+			rows := r.findRecord(file, insert.Block).share
+			return isCommand && (n.oracle.getRow(rows.key).acknowledged == nil || r.isDroppedWithoutOrder(file, rows))
 		})
 		r.files = append(r.files, file)
 	}
 	r.replayBatches(replay.PlanBatches(r.files), r.removeHeldFiles)
+}
+
+// isDroppedWithoutOrder reports whether a statement has dropped rows, and the catalog cannot order file with it. The runbook
+// asks for the replay of such rows only if they were not dropped. Any other drop is for the product to apply.
+func (r *salvageRun) isDroppedWithoutOrder(file *replay.File, rows *share) bool {
+	isDropped, _ := r.catalog.committed.getRowState(rows, r.catalog.committed.version)
+	return isDropped && !r.catalog.isUndetermined(rows) && r.history.Table.FindDoubt(file.Partition, file.GetVersion()) == manifest.HaveNoOrder
 }
 
 func (r *salvageRun) findRecord(file *replay.File, block manifest.Block) insertRecord {

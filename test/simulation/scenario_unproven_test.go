@@ -6,6 +6,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
@@ -13,6 +14,8 @@ import (
 var unprovenScenarios = []scenario{
 	{name: "two-forced-restores-and-fast-clock", adjustLimits: useFrequentCheckpoints, run: runTwoForcedRestoresAndFastClock},
 	{name: "registry-of-abandoned-forced-restore", run: runRegistryOfAbandonedForcedRestore},
+	{name: "abandoned-forced-epoch-is-not-applied", run: runAbandonedForcedEpochIsNotApplied},
+	{name: "drop-follows-omission-of-lost-generation", hasVoters: true, holdsInserts: true, run: runDropFollowsOmissionOfLostGeneration},
 	{name: "second-forced-restore-descends-from-first", run: runSecondForcedRestoreDescendsFromFirst},
 	{name: "fork-to-lost-generation", hasVoters: true, run: runForkToLostGeneration},
 	{name: "fork-misses-expiry", run: func(s *script, r1, r2, r3 *node) { runMissedExpiry(s, r1, r2, r3, false) }},
@@ -31,10 +34,14 @@ const (
 var unprovenMutations = []mutation{
 	{"unordered-forced-epochs-wait", "two-forced-restores-and-fast-clock", "must wait|adopts position", []edit{{forcedBranchesPath, "unordered == 0 || ", "true || "}}},
 	{"abandoned-registry-is-masked", "registry-of-abandoned-forced-restore", "of the later restore|timed out", []edit{{forcedBranchesPath, "err == nil && ", "err == nil && false && "}}},
+	{"kept-history-prevails", "abandoned-forced-epoch-is-not-applied", "of the later restore|adopts position", []edit{{forcedBranchesPath, "other != nil && ", "false && "}}},
 	{"descendant-needs-no-flag", "second-forced-restore-descends-from-first", "timed out", []edit{{
 		forcedBranchesPath, "!slices.Contains(r.ForcedAncestors, other.ForcedIn) && !slices.Contains(other.ForcedAncestors, r.ForcedIn)", "r.ForcedIn != other.ForcedIn",
 	}}},
 	{"foreign-generation-is-unproven", "fork-to-lost-generation", "the dropped .* is back", []edit{{unprovenPath, "state.HasForeignGeneration(table)", "false"}}},
+	{"unordered-drop-ends-no-hold", "drop-follows-omission-of-lost-generation", "hold|held", []edit{{
+		"protocol/replay/classify.go", "h.Table.FindDoubt(file.Partition, version) != manifest.HaveNoOrder", "true",
+	}}},
 	{"missed-ttl-change-is-unproven", "fork-misses-expiry", awaitsDecision, []edit{{unprovenPath, "mayLackDrops && ", "false && "}}},
 	{"file-before-ttl-change-is-unproven", "from-parts-misses-expiry", awaitsDecision, []edit{{"protocol/manifest/doubt.go", "version < t.TTLReplacedAt", "false"}}},
 	{"unforced-restart-needs-no-decision", "restart-misses-ttl-change-after-fork", "timed out", []edit{{
@@ -113,6 +120,24 @@ func runRegistryOfAbandonedForcedRestore(s *script, r1, r2, r3 *node) {
 	s.chooseLaterBranch(r1, r2, r3, laterPosition)
 }
 
+// r1 returns with a copy that has journaled the forced epoch of r2, but has not applied it.
+func runAbandonedForcedEpochIsNotApplied(s *script, r1, r2, r3 *node) {
+	var unappliedCopy *disk
+	observer := s.holdMatching(func(step) bool {
+		if report := r1.machine.GetVoteReport(); r1.isRunning() && report.Applied.Epoch < report.ForcedIn {
+			unappliedCopy = r1.disk.copyAsOld()
+		}
+		return false
+	})
+	createHigherEpoch(s, r1, r2, r3, true)
+	observer.stop()
+	s.forkAt(r3, r1, r2)
+	s.saveNew("3")
+	s.waitForMerges(r3, r1)
+	s.stopWithDisk(r1, unappliedCopy)
+	s.chooseLaterBranch(r1, r2, r3, r3.machine.Manifest().Head.Position)
+}
+
 // r2 has only the first of two forced epochs of one history. A wipe with all disks present needs no operator.
 func runSecondForcedRestoreDescendsFromFirst(s *script, r1, r2, r3 *node) {
 	r1.crash()
@@ -156,6 +181,23 @@ func runForkToLostGeneration(s *script, r1, r2, r3 *node) {
 	for _, n := range s.nodes {
 		clear(n.disk.held) // The operator knows that the drop came last, and discards them.
 	}
+}
+
+// Rows of a lost generation are omitted, and their partition is then dropped. They stay held, and the operator discards them.
+func runDropFollowsOmissionOfLostGeneration(s *script, r1, r2, r3 *node) {
+	s.executeWithVoters(r1, "ALTER TABLE t ATTACH PARTITION 3")
+	loseForcedGeneration(s, r1, r2, r3, 1)
+	s.forceGeneration(r1, 2)
+	s.isChoiceScripted = true
+	s.setCommand(&replication.RestoreCommand{AssumeLost: manifest.AllReplicas &^ manifest.ReplicaSet(0).With(r1.replica)}, r1)
+	s.waitForUnproven(r1, "3", manifest.HaveNoOrder)
+	s.decideUnproven(r1, inventory.Choice{OmittedPartitions: []string{"3"}})
+	s.waitForSync(r1, r2, r3)
+	s.executeWithVoters(r1, "ALTER TABLE t DROP PARTITION 3")
+	s.waitForSync(r1, r2, r3)
+	r1.deliver(r1.process, func() { r1.resolveHeldFiles(false) })
+	s.runFor(electionTime)
+	s.checkHeld(r1, replay.Undated)
 }
 
 // r3 misses an expiry and the removal of the TTL. The rows of partition 2 are dropped by a statement, and need no decision.

@@ -71,7 +71,7 @@ func TestSchedules(t *testing.T) {
 func TestRegressionSchedules(t *testing.T) {
 	for _, seed := range []uint64{
 		930045026, 930139389, 930166556, 950048593, 950064268, 950103779, 950118701, 950138228, 960005023, 960011804, 970063363,
-		980025731, 980053421, 990015314, 1010186892, 1010146326, 2051006231,
+		980025731, 980053421, 990015314, 1010186892, 1010146326, 2051006231, 2702021803, 2702026043,
 	} {
 		if failure := newSchedule(seed).run(); failure != "" {
 			t.Errorf("violation with -first-seed %d: %s", seed, failure)

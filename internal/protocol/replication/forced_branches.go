@@ -56,6 +56,18 @@ func (e *Evidence) findUnordered(report *Report) (replicas manifest.ReplicaSet) 
 	return replicas
 }
 
+// findAbandoned returns the replicas whose journals the choice of kept gives up. Besides the unordered ones, those are all
+// that lack its forced epoch and would prevail by their position, such as one that has not applied the other forced epoch.
+func (e *Evidence) findAbandoned(kept *Report) manifest.ReplicaSet {
+	replicas := e.findUnordered(kept)
+	for replica, other := range e.Reports {
+		if other != nil && other.Last.Compare(kept.Last) > 0 && other.ForcedIn != kept.ForcedIn && !slices.Contains(other.ForcedAncestors, kept.ForcedIn) {
+			replicas = replicas.With(replica)
+		}
+	}
+	return replicas
+}
+
 // selectForcedBranch removes the journals, and the registry, of the branches that Command.KeptHistory gives up, and assumes
 // their replicas lost. It returns a BlockingReason if that does not leave exactly one branch.
 func (e *Evidence) selectForcedBranch() (blockingReason string) {
@@ -70,7 +82,7 @@ func (e *Evidence) selectForcedBranch() (blockingReason string) {
 	var kept *Report
 	for replica, report := range e.Reports {
 		if (unordered & command.KeptHistory).Has(replica) {
-			kept, abandoned = report, abandoned|e.findUnordered(report)
+			kept, abandoned = report, abandoned|e.findAbandoned(report)
 		}
 	}
 	if kept == nil || abandoned&command.KeptHistory != 0 {
@@ -100,7 +112,7 @@ func (e *Evidence) describeForcedBranches(unordered manifest.ReplicaSet) string 
 	for replica, report := range e.Reports {
 		if unordered.Has(replica) {
 			choices = append(choices, fmt.Sprintf("`lodestone restore --keep-history %s` continues at %s, and gives up the history of %s",
-				e.Names[replica], report.Last, strings.Join(ListNames(e.Names, e.findUnordered(report)), " and ")))
+				e.Names[replica], report.Last, strings.Join(ListNames(e.Names, e.findAbandoned(report)), " and ")))
 		}
 	}
 	return ForcedBranchesReason + ": " + strings.Join(choices, "; ")
