@@ -101,6 +101,42 @@ A scenario must now declare that it destroys rows, and the answer to a replay is
 Three rules have no mutation. `Conditions.IsIndexIncomplete` only delays the removal of a staged file. `Table.OperationsAfter` needs data of format version 1.
 In `Decide`, the condition under which a reporter's disk is recorded is always true: a report that is not a voter's counts only among all three.
 
+### Mutations that newer recovery rules masked
+
+After 76083bc, three mutations of a group had the expected violation for 0 of 50 seeds. None of the three rules is redundant. Each mutation keeps its edit,
+and now has its violation for 300 of 300 seeds. The scenarios pass with the same seeds without it.
+
+#### `process-id-at-rejoin`
+
+The scenario's rollback of etcd advances the [Raft term](copies.md#the-raft-term). The stale leader therefore stepped down instead of confirming itself to the erased replica,
+which never journaled the epoch start, and the mutant passed. The rollback now keeps the term, as an image of etcd's memory does. The pattern is unchanged.
+`process-id` shares the script and is still detected.
+
+#### `confirmed-leader`
+
+A leader no longer counts an unconfirmed process toward a commit, so the deposed leader does not apply its entry. The mutant's old disk still becomes `verified` by that append.
+It then elects a leader with the deposed one, and their epoch lacks a saved insert. The script now runs that election while the only holder is isolated, and requires a wait.
+
+The pattern changes from `appliesOther` to `adoptsLess`. The harm is the same, the replacement of a committed entry, and the oracle finds it one step before it is applied:
+
+| Removed | Violation, for each of 300 seeds |
+| --- | --- |
+| The follower's rule (the mutation) | The next epoch adopts index 3, but index 4 is final. |
+| That, and the oracle's check of an adopted history | r1 has applied another entry at index 4. |
+| That, and the leader's rule in `getMatch` | r1 has applied the deposed leader's entry, as in 76083bc. |
+
+The leader's rule has no mutation: without it alone, every scenario passes with 3 seeds.
+
+#### `no-merge-before-inspection`
+
+The mutant logs a merge of a dropped part with a live one. The inspection had begun before that, so it read the sources, and voided the merged range. In 76083bc, salvage then replayed the
+merged file with the dropped rows. Salvage now holds that file, and the scenario ended without convergence, which is no wrong row.
+
+The script now lets the merge finish and restarts all replicas, since each keeps its own inspection. The next inspection reads only the merged file, whose highest table version is after the drop.
+The dropped rows are back without salvage, and the pattern is unchanged.
+
+**Rejected:** to let the operator replay the held file. The command would then be what returns the rows.
+
 ### Limits
 
 - A check in the script, and not the oracle, detects the mutations whose pattern is `mustWait`, `noLeader` or `rowsRemoved`, and those of

@@ -64,7 +64,7 @@ var mutations = []mutation{
 		"protocol/replication/election.go", "prepare.Processes[g.config.Replica] == g.config.Process", "true",
 	}}},
 	{"process-id-at-rejoin", "epoch-start-reaches-erased-replica", appliesOther, []edit{{"protocol/manifest/entry.go", "s.Processes[replica] == process", "true"}}},
-	{"confirmed-leader", "deposed-leader-reaches-old-disk", appliesOther, []edit{{
+	{"confirmed-leader", "deposed-leader-reaches-old-disk", adoptsLess, []edit{{
 		"protocol/replication/follower.go", "isConfirmed := request.Confirmed == g.config.Process", "isConfirmed := true",
 	}}},
 	{"clock-epoch", "epoch-returns-after-old-disks", adoptsLess, []edit{{"protocol/manifest/position.go", "wallClock.UnixMilli()", "0"}}},

@@ -153,7 +153,7 @@ func runStaleCandidate(s *script, r1, r2, r3 *node, isPromiseLate bool) {
 	s.holdSteps(tickStep, r3)
 	s.runFor(deliveryTime)
 	s.restartWithDisk(r2, newDisk())
-	s.restoreEtcd(snapshot, true)
+	s.restoreEtcdAtSameTerm(snapshot, true) // At another term, r1 would step down before it confirms itself to r2.
 	prepares.release()
 	publication.release()
 	s.runFor(deliveryTime)
@@ -161,12 +161,12 @@ func runStaleCandidate(s *script, r1, r2, r3 *node, isPromiseLate bool) {
 	s.runFor(electionTime)
 }
 
-// The append of a leader that does not know that it is deposed reaches a disk from before the later epoch.
+// The append of a leader that does not know that it is deposed reaches a disk from before the later epoch. That disk
+// must not become verified by it, or it would elect a leader with r1 while only r3 has the saved insert.
 func runDeposedLeaderReachesOldDisk(s *script, r1, r2, r3 *node) {
 	backup := r2.disk.copyAsOld()
 	appends := s.journalAtLeaderOnly(s.createInsertInto("3"))
-	s.holdSteps(tickStep, r1)
-	s.holdSteps(transactionStep, r1)
+	timers, transactions := s.holdSteps(tickStep, r1), s.holdSteps(transactionStep, r1)
 	s.wipeRegistry("")
 	s.elect(r2, r3)
 	s.saveNew("3")
@@ -175,6 +175,9 @@ func runDeposedLeaderReachesOldDisk(s *script, r1, r2, r3 *node) {
 	s.restartWithDisk(r2, backup)
 	appends[r2.replica].release()
 	s.runFor(deliveryTime)
+	transactions.release()
+	timers.release()
+	s.checkNoLeader()
 }
 
 // eraseEpoch starts an epoch of r2 that r1 never sees. It then wipes the registry, and gives r2 and r3 secondDisk and

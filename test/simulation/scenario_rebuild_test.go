@@ -117,12 +117,19 @@ func runFromPartsAfterStatement(s *script, r1, r3 *node, verb string, heldStep s
 }
 
 // Format 1 has no IsUncertain, so only NeedsInspection marks a history that it has derived from part files. This build
-// sets both, so the script clears IsUncertain for one OPTIMIZE.
+// sets both, so the script clears IsUncertain for one OPTIMIZE. The restart discards the inspections that began before it,
+// so the next one reads the result of any merge instead of its sources.
 func runFromPartsOfFormat1AfterDrop(s *script, r1, _, r3 *node) {
 	runFromPartsAfterStatement(s, r1, r3, "DROP", indexingStep)
 	r1.machine.Manifest().IsUncertain = false
 	s.call(&replication.Request{Optimize: new("")})
 	r1.machine.Manifest().IsUncertain = true
+	s.runFor(electionTime)
+	for _, n := range s.nodes {
+		n.disk.syncDirectory()
+		n.crash()
+	}
+	s.startNodes()
 }
 
 // A part is absent when the history is derived, and returns later. If isMerged is set, a merge has spanned its place by then.
