@@ -85,6 +85,7 @@ func (p *parser) parseBranch() *Select {
 	if p.token.is("(") {
 		return p.parseParenthesizedSelect()
 	}
+	p.refuse("a subquery with ", "EXPLAIN")
 	query := &Select{}
 	if p.accept("WITH") {
 		p.refuse("WITH ", "RECURSIVE")

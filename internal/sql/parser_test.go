@@ -258,6 +258,7 @@ var errorCases = []struct {
 	{"SELECT sum(a) OVER (ROWS UNBOUNDED FOLLOWING)", errcode.BadArguments, "cannot start at UNBOUNDED FOLLOWING"},
 	{"SELECT lag(a) IGNORE NULLS OVER ()", errcode.NotImplemented, "IGNORE NULLS"},
 	{"EXPLAIN indexes = 1 SELECT 1", errcode.NotImplemented, "option indexes"},
+	{"SELECT * FROM (EXPLAIN SELECT 1)", errcode.NotImplemented, "a subquery with EXPLAIN"},
 	{"EXPLAIN DROP TABLE t", errcode.NotImplemented, "other than SELECT"},
 	{"SELECT 1 FROM a PASTE JOIN b", errcode.NotImplemented, "PASTE JOIN"},
 	{"SELECT a FROM t GROUP BY a, ROLLUP(b)", errcode.NotImplemented, "beside other keys"},

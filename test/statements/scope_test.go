@@ -17,6 +17,7 @@ func TestTargetOfDistributedTableRequiresScope(t *testing.T) {
 	for _, query := range []string{
 		"SELECT count() FROM ads.l", "INSERT INTO totals SELECT count() FROM ads.l", "SELECT (SELECT count() FROM ads.l)",
 		"SELECT count() FROM ads.d WHERE id IN (SELECT id FROM ads.l)", "SELECT count() FROM ads.d JOIN ads.l USING (id)",
+		"EXPLAIN SELECT count() FROM ads.l", "EXPLAIN SELECT (SELECT count() FROM ads.l)",
 	} {
 		expectError(t, node, query, errcode.BadArguments, "read ads.d or set read_scope = 'cluster'")
 	}
@@ -33,7 +34,8 @@ func TestTargetOfDistributedTableRequiresScope(t *testing.T) {
 	} {
 		expectResult(t, node, query, expected)
 	}
-	runStatements(t, node, "DESCRIBE ads.l", "INSERT INTO totals SELECT count() FROM ads.l SETTINGS read_scope = 'replica'",
+	runStatements(t, node, "DESCRIBE ads.l", "EXPLAIN SELECT id FROM ads.l SETTINGS read_scope = 'cluster'",
+		"INSERT INTO totals SELECT count() FROM ads.l SETTINGS read_scope = 'replica'",
 		"ALTER TABLE ads.l ON CLUSTER '{cluster}' DROP PARTITION 1", "DROP TABLE ads.d")
 	expectResult(t, node, "SELECT id, (SELECT total FROM totals) FROM ads.l", "2 1")
 }

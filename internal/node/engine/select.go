@@ -17,10 +17,16 @@ func (x *execution) newRequest(statement *sql.Select) query.Request {
 	}
 }
 
-func (x *execution) runQuery(ctx context.Context, statement *sql.Select, output column.BlockWriter) error {
-	request, hasStarted := x.newRequest(statement), false
-	request.Progress = &x.progress
+// newUserRequest is newRequest for a SELECT that the user wrote, which must state the scope of the target of a Distributed table.
+func (x *execution) newUserRequest(statement *sql.Select) query.Request {
+	request := x.newRequest(statement)
 	request.CheckUnscopedRead = func(name sql.TableName) error { return x.config.Catalog.GetState().CheckUnscopedRead(name) }
+	return request
+}
+
+func (x *execution) runQuery(ctx context.Context, statement *sql.Select, output column.BlockWriter) error {
+	request, hasStarted := x.newUserRequest(statement), false
+	request.Progress = &x.progress
 	if output == x.output {
 		request.InterruptOutput = x.session.InterruptOutput
 	}
@@ -42,7 +48,7 @@ func (x *execution) runQuery(ctx context.Context, statement *sql.Select, output 
 func (x *execution) explainQuery(ctx context.Context, statement *sql.Select) error {
 	var lines []string
 	err := x.retryWithNewerCatalog(ctx, func() (canRetry bool, err error) {
-		lines, err = x.executor.Explain(ctx, x.newRequest(statement))
+		lines, err = x.executor.Explain(ctx, x.newUserRequest(statement))
 		return true, err
 	})
 	if err != nil {

@@ -35,11 +35,9 @@ func resolveNthValue(c Call) (*Function, error) {
 // returns, or the default if that row is outside the frame.
 func resolveNavigation(c Call, minimumOffset int, locate func(row, frameStart, offset int) int) (*Function, error) {
 	t := aggregate.RemoveLowCardinality(c.Types[0])
-	if len(c.Types) == 3 {
-		if common, err := cast.FindSupertype(t, c.Types[2]); err != nil || !aggregate.RemoveLowCardinality(common).Equal(t) {
-			return nil, errcode.New(errcode.BadArguments,
-				"the default of window function %s has type %s, which the type %s of the value cannot hold", c.Name, c.Types[2], t)
-		}
+	if len(c.Types) == 3 && !acceptsDefault(t, c.Types[2]) {
+		return nil, errcode.New(errcode.BadArguments,
+			"the default of window function %s has type %s, which the type %s of the value cannot hold", c.Name, c.Types[2], t)
 	}
 	return &Function{ResultType: t, Evaluate: func(batch *Batch, arguments []column.Vector) (Result, error) {
 		getOffset := func(int) int { return 1 }
@@ -62,6 +60,18 @@ func resolveNavigation(c Call, minimumOffset int, locate func(row, frameStart, o
 			indexes[row] = uint32(index)
 		})
 	}}, c.checkCountType(1)
+}
+
+// acceptsDefault reports whether t is the common type of t and defaultType. A common decimal type has all digits of its storage.
+func acceptsDefault(t, defaultType *column.Type) bool {
+	common, err := cast.FindSupertype(t, defaultType)
+	if err != nil {
+		return false
+	}
+	if t.Kind == column.KindDecimal && common.Kind == column.KindDecimal {
+		return common.Nullable == t.Nullable && common.Scale == t.Scale && cast.GetStoragePrecision(common) == cast.GetStoragePrecision(t)
+	}
+	return aggregate.RemoveLowCardinality(common).Equal(t)
 }
 
 // concatenateDefaults returns the values of all rows, followed by the defaults of all rows or else by the default of t.

@@ -7,9 +7,27 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/cast"
 )
 
-func defineRanking[T column.Scalar](t *column.Type, compute func(position) T) definition {
-	return definition{resolve: func(Call) (*Function, error) {
-		return &Function{ResultType: t, Evaluate: func(batch *Batch, _ []column.Vector) (Result, error) { return mapPositions(batch, compute) }}, nil
+func newRanking[T column.Scalar](t *column.Type, compute func(position) T) *Function {
+	return &Function{ResultType: t, Evaluate: func(batch *Batch, _ []column.Vector) (Result, error) { return mapPositions(batch, compute) }}
+}
+
+// defineRank defines a function that counts rows or peer groups. As in ClickHouse, a row has no peers under a ROWS frame.
+func defineRank(compute func(position) uint64) definition {
+	return definition{resolve: func(c Call) (*Function, error) {
+		if c.Frame.Unit == sql.RowsFrame {
+			return newRanking(column.UInt64, position.getRowNumber), nil
+		}
+		return newRanking(column.UInt64, compute), nil
+	}}
+}
+
+// defineRelativeRank defines a function whose result is a fraction of the partition.
+func defineRelativeRank(compute func(position) float64) definition {
+	return definition{resolve: func(c Call) (*Function, error) {
+		if c.Frame.Unit != sql.DefaultFrame && c.Frame != (Frame{Unit: sql.RangeFrame, Start: -Unbounded, End: Unbounded}) {
+			return nil, errcode.New(errcode.BadArguments, "window function %s does not accept the frame %s; omit the frame", c.Name, c.Frame)
+		}
+		return newRanking(column.Float64, compute), nil
 	}}
 }
 
@@ -17,6 +35,10 @@ func mapPositions[T column.Scalar](batch *Batch, compute func(position) T) (Resu
 	values := make([]T, batch.getRowCount())
 	return Result{Values: column.NewFixed(values...)}, batch.visitPositions(func(p position) { values[p.row] = compute(p) })
 }
+
+func (p position) getRowNumber() uint64 { return uint64(p.row - p.partitionStart + 1) }
+
+func (p position) getRank() uint64 { return uint64(p.peerStart - p.partitionStart + 1) }
 
 func (p position) getDenseRank() uint64 { return uint64(p.peerGroupCount) }
 

@@ -51,13 +51,13 @@ type definition struct {
 
 // definitions lists the functions that are not aggregates. A name in lower case matches in any letter case.
 var definitions = map[string]definition{
-	"row_number":   defineRanking(column.UInt64, func(p position) uint64 { return uint64(p.row - p.partitionStart + 1) }),
-	"rank":         defineRanking(column.UInt64, func(p position) uint64 { return uint64(p.peerStart - p.partitionStart + 1) }),
-	"dense_rank":   defineRanking(column.UInt64, position.getDenseRank),
-	"denseRank":    defineRanking(column.UInt64, position.getDenseRank),
-	"percent_rank": defineRanking(column.Float64, position.getPercentRank),
-	"percentRank":  defineRanking(column.Float64, position.getPercentRank),
-	"cume_dist":    defineRanking(column.Float64, position.getCumulativeShare),
+	"row_number":   defineRank(position.getRowNumber),
+	"rank":         defineRank(position.getRank),
+	"dense_rank":   defineRank(position.getDenseRank),
+	"denseRank":    defineRank(position.getDenseRank),
+	"percent_rank": defineRelativeRank(position.getPercentRank),
+	"percentRank":  defineRelativeRank(position.getPercentRank),
+	"cume_dist":    defineRelativeRank(position.getCumulativeShare),
 	"ntile":        {1, 1, resolveTiles},
 	"lag":          {1, 3, overPartition(resolveShift(-1))},
 	"lead":         {1, 3, overPartition(resolveShift(1))},

@@ -13,8 +13,12 @@ SELECT JSONExtract('"2027-03-04 10:00:00"', 'DateTime(\'Asia/Tokyo\')'), JSONExt
 SELECT JSONExtract('[19.99, 0.29, 1.005, -1.999, "19.99", 12345678901234.56]', 'Array(Decimal(18, 2))');
 SELECT JSONExtract('[0.1234567890123456789, 123456789012345678.12, "123456789012345678.12", 1e-7, -0.0]', 'Array(Decimal(38, 19))');
 SELECT if(id > 9999, JSONExtract(toString(1e20 + id), 'Decimal(9, 2)'), 1) FROM documents ORDER BY id LIMIT 2;
+SELECT JSONExtract('["b", "2", 2, "c"]', 'Array(Nullable(Enum8(\'a\' = 1, \'b\' = 2)))');
 
 -- Subtotals.
+-- Without any row, ClickHouse writes the totals before the header. The second branch supplies a row.
+SELECT digit, count() FROM t WHERE id > 9999 GROUP BY ROLLUP(digit) WITH TOTALS UNION ALL SELECT 7, 7;
+SELECT digit, flag, count() FROM t WHERE id > 9999 GROUP BY CUBE(digit, flag) WITH TOTALS UNION ALL SELECT 7, true, 7;
 SELECT digit, count() FROM t WHERE id > 9999 GROUP BY ROLLUP(digit);
 SELECT digit, count(), sum(d64 / 3), avg(small), min(null_small), groupArray(id) FROM t WHERE id > 9999 GROUP BY GROUPING SETS ((), digit, ());
 SELECT null_small, grouping(null_small) AS g, count(), sum(d64 / 7), avg(d64 + 1) FROM t GROUP BY ROLLUP(null_small) ORDER BY g, null_small;
@@ -58,6 +62,11 @@ SELECT digit, count() FROM t GROUP BY GROUPING SETS ((digit)) ORDER BY ALL;
 SELECT count() FROM t WHERE id > 9999 GROUP BY GROUPING SETS (());
 
 -- Window functions.
+SELECT digit, rank() OVER w, dense_rank() OVER w, count() OVER w FROM t WINDOW w AS (ORDER BY digit ROWS 6 PRECEDING) ORDER BY ALL;
+SELECT digit, rank() OVER w, dense_rank() OVER w FROM t WINDOW w AS (ORDER BY digit RANGE 1 PRECEDING) ORDER BY ALL;
+SELECT id, percent_rank() OVER w, cume_dist() OVER w FROM t WINDOW w AS (ORDER BY digit RANGE BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) ORDER BY id;
+SELECT id, lag(cost, 1, 0) OVER w, lead(toNullable(cost), 2, toDecimal32(1.5, 1)) OVER w FROM (SELECT id, CAST(id, 'Decimal(12, 2)') AS cost FROM t) WINDOW w AS (ORDER BY id) ORDER BY id;
+SELECT id, lag(CAST(id, 'Decimal(5, 2)'), 1, 60000) OVER w, lag(CAST(id, 'Decimal(22, 2)'), 1, -1) OVER w FROM t WINDOW w AS (ORDER BY id) ORDER BY id;
 SELECT count() OVER (), rank() OVER (ORDER BY id), lag(id) OVER (ORDER BY id) FROM t WHERE id > 9999;
 SELECT count() OVER (), row_number() OVER (), sum(1) OVER (PARTITION BY 1 ORDER BY 2), max(NULL) OVER ();
 SELECT id, rank() OVER (ORDER BY 1 DESC), count() OVER (PARTITION BY 1) FROM t ORDER BY id LIMIT 3;

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 	"strconv"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -117,6 +118,10 @@ func newParsingAppender(t *column.Type) appender {
 	parseNumber, appendTicks := textvalue.NewParser(t, textvalue.Options{NumberLiteral: true}), newIntegerAppender(column.Int64)
 	return func(destination column.Vector, value Value) bool {
 		switch kind := value.GetKind(); {
+		case kind == String && t.Kind.IsEnum(): // The parser would also accept the number of a member.
+			name := value.Unquote()
+			isMember := slices.ContainsFunc(t.EnumValues, func(member column.EnumValue) bool { return member.Name == string(name) })
+			return isMember && parseText(destination, name) == nil
 		case kind == String:
 			text := value.Unquote()
 			return (!cast.IsDate(t) || len(text) <= textvalue.DateLength) && parseText(destination, text) == nil
