@@ -57,6 +57,11 @@ func TestStoredBackups(t *testing.T) {
 		t.Run("equal inserts", func(t *testing.T) { testStoredEqualInserts(t, node) })
 		t.Run("retries", func(t *testing.T) { testStoredRetries(t, node) })
 		t.Run("empty shard", func(t *testing.T) { testStoredEmptyShard(t, node) })
+		t.Run("direct upgrade", func(t *testing.T) {
+			node := startWithBarrier(t, 2, path).Nodes[0]
+			testStoredEqualInserts(t, node)
+			testStoredEmptyShard(t, node)
+		})
 	})
 }
 

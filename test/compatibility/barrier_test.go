@@ -42,6 +42,29 @@ func restoreArchive(t *testing.T, cluster *clustertest.Cluster, snapshotPath str
 	return cluster
 }
 
+// upgradePath is a way in which the data of 7db1556 or 9e569eb reaches this build.
+type upgradePath struct {
+	loadArchive func(t *testing.T, cluster *clustertest.Cluster, path string) (snapshotPath string)
+	hasBarrier  bool
+}
+
+func runOnUpgradePaths(t *testing.T, run func(*testing.T, upgradePath)) {
+	t.Run("direct", func(t *testing.T) { run(t, upgradePath{extractArchive, true}) })
+	t.Run("through 76083bc", func(t *testing.T) { run(t, upgradePath{loadArchive, false}) })
+}
+
+// requireRetries requires that each request is a duplicate, or meets the barrier if that applies to it.
+func (u upgradePath) requireRetries(t *testing.T, node *clustertest.Node, requests ...client.Request) {
+	t.Helper()
+	for _, request := range requests {
+		if u.hasBarrier && request.Token == "" {
+			requireBarrier(t, node, request)
+		} else if !node.MustExecuteWithRetries(t, request).Duplicate {
+			t.Fatalf("%q with token %q is not a duplicate", request.Query, request.Token)
+		}
+	}
+}
+
 func requireBarrier(t *testing.T, node *clustertest.Node, request client.Request) {
 	t.Helper()
 	clustertest.WaitUntil(t, "the barrier refuses the insert", func() error {

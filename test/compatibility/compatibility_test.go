@@ -118,11 +118,10 @@ func verifyArchives(t *testing.T, directory string, verify func(t *testing.T, pa
 	}
 }
 
-func verifyArchive(t *testing.T, path string) {
-	cluster := startCluster(t, 1)
-	snapshotPath := loadArchive(t, cluster, path)
-
-	// Without etcd no replica can repair another, so each answers from its own catalog, journal and parts.
+// startWithoutRegistry checks the rows before it restores the snapshot. Without etcd no replica can repair another, so each
+// answers from its own catalog, journal and parts.
+func startWithoutRegistry(t *testing.T, cluster *clustertest.Cluster, snapshotPath string) {
+	t.Helper()
 	for _, node := range cluster.Nodes {
 		require.NoError(t, node.Start(t.Context()))
 	}
@@ -133,6 +132,13 @@ func verifyArchive(t *testing.T, path string) {
 
 	require.NoError(t, cluster.RestoreSnapshot(t.Context(), snapshotPath))
 	syncReplicas(t, cluster)
+	requireResult(t, cluster, "SELECT fetched_bytes FROM system.replicas WHERE table = 'events'", "0")
+	waitForRemovalOfCatalogGroup(t, cluster)
+}
+
+func verifyArchive(t *testing.T, path string) {
+	cluster := startCluster(t, 1)
+	startWithoutRegistry(t, cluster, loadArchive(t, cluster, path))
 	requireDuplicates(t, cluster, mergedBatchCount, batchCount, true)
 	conflicting := buildInsert(1)
 	conflicting.Token = buildInsert(0).Token
@@ -141,8 +147,6 @@ func verifyArchive(t *testing.T, path string) {
 	}
 	requireRows(t, cluster, listExpectedRows(batchCount, 0))
 	requireResult(t, cluster, "SELECT fetched_bytes FROM system.replicas WHERE table = 'events'", "0")
-
-	waitForRemovalOfCatalogGroup(t, cluster)
 
 	// A repeat of a merged batch writes only its dropped rows. Stored parts then merge with new ones.
 	wipeAndRestore(t, cluster)

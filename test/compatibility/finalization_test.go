@@ -31,7 +31,9 @@ func requireTokens(t *testing.T, cluster *clustertest.Cluster, completeBatches .
 
 func TestRowsAndTokensSurviveFinalization(t *testing.T) {
 	verifyArchives(t, "testdata", func(t *testing.T, path string) {
-		cluster := startWithBarrier(t, 1, path)
+		cluster := startCluster(t, 1)
+		startWithoutRegistry(t, cluster, extractArchive(t, cluster, path))
+		runRestore(t, cluster)
 		// The retry of a merged batch writes only its dropped rows, and then counts as one of reloadedBatches.
 		requireContent := func(reloadedBatches ...int) {
 			t.Helper()
@@ -57,6 +59,8 @@ func TestRowsAndTokensSurviveFinalization(t *testing.T) {
 		wipeAndRestore(t, cluster)
 		requireContent(0)
 		requireDuplicates(t, cluster, 2, 3, false)
+		requireContent(0, 2)
+		runStatements(t, cluster.Nodes[0], "SYSTEM START MERGES "+table, "OPTIMIZE TABLE "+table+" FINAL")
 		requireContent(0, 2)
 	})
 }

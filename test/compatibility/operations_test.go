@@ -9,7 +9,6 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
 var operationsArchiveName = flag.String("write-operations-archive", "", "write testdata/operations/`NAME`.zip; never replace the archive of a release")
@@ -71,32 +70,21 @@ func TestStoredOperationsContinue(t *testing.T) {
 	if *operationsArchiveName != "" {
 		t.Run("write", func(t *testing.T) { writeOperationsArchive(t, filepath.Join(directory, *operationsArchiveName+".zip")) })
 	}
-	verifyArchives(t, directory, verifyOperationsArchive)
+	verifyArchives(t, directory, func(t *testing.T, path string) {
+		runOnUpgradePaths(t, func(t *testing.T, upgrade upgradePath) { verifyOperationsArchive(t, path, upgrade) })
+	})
 }
 
-func verifyOperationsArchive(t *testing.T, path string) {
+func verifyOperationsArchive(t *testing.T, path string, upgrade upgradePath) {
 	cluster := startCluster(t, 1)
-	snapshotPath := loadArchive(t, cluster, path)
-	require.NoError(t, cluster.RestoreSnapshot(t.Context(), snapshotPath))
-	for _, node := range cluster.Nodes {
-		require.NoError(t, node.Start(t.Context()))
-	}
-	runRestore(t, cluster)
+	restoreArchive(t, cluster, upgrade.loadArchive(t, cluster, path))
 	const rows = "[(1,1),(2,2),(3,3),(4,4),(5,5),%s,(10,7),(11,8),(12,12)]"
 	requireCharges(t, cluster, fmt.Sprintf(rows, "(8,8)"))
 
 	node := cluster.Nodes[0]
-	requireRepeats := func(requests ...client.Request) {
-		t.Helper()
-		for _, request := range requests {
-			if !node.MustExecuteWithRetries(t, request).Duplicate {
-				t.Fatalf("%q with token %q is not a duplicate", request.Query, request.Token)
-			}
-		}
-	}
 	// The first two have no column list, so they lack a field after ADD COLUMN.
-	requireRepeats(insertsBeforeAlter[2:]...)
-	requireRepeats(insertsAfterAlter...)
+	upgrade.requireRetries(t, node, insertsBeforeAlter[2:]...)
+	upgrade.requireRetries(t, node, insertsAfterAlter...)
 	if _, err := node.Execute(t, client.Request{Query: "INSERT INTO charges FORMAT CSV\n10,1,101,7\n", Token: "altered"}); !errcode.Is(err, errcode.IncorrectData) {
 		t.Fatalf("other values under a stored token: error %v, expected code %d", err, errcode.IncorrectData)
 	}
@@ -105,7 +93,7 @@ func verifyOperationsArchive(t *testing.T, path string) {
 	requireCharges(t, cluster, fmt.Sprintf(rows, "(6,6),(8,8)"))
 	for range 2 {
 		runStatements(t, node, "ALTER TABLE charges ATTACH BACKUP 'nightly' PARTITION 3 SETTINGS backup_row_count = 12")
-		requireRepeats(detachedInsert, droppedInserts[0])
+		upgrade.requireRetries(t, node, detachedInsert, droppedInserts[0])
 		requireCharges(t, cluster, fmt.Sprintf(rows, "(6,6),(7,7),(8,8),(9,9)"))
 		node.Query(t, "SYSTEM START MERGES charges")
 		node.Query(t, "OPTIMIZE TABLE charges FINAL")

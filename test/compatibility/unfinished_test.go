@@ -27,8 +27,12 @@ func buildBatch(tableName string, batch int, token string) client.Request {
 //   - refused, refused_all: clauses that new DDL refuses, and keys whose functions have changed. Batches 0 to 3 have their
 //     number as the token, and batch 4 has none.
 func TestUnfinishedOperationsComplete(t *testing.T) {
+	runOnUpgradePaths(t, verifyUnfinishedArchive)
+}
+
+func verifyUnfinishedArchive(t *testing.T, upgrade upgradePath) {
 	cluster := startCluster(t, 2)
-	loadArchive(t, cluster, filepath.Join("testdata", "unfinished", "version1.zip"))
+	upgrade.loadArchive(t, cluster, filepath.Join("testdata", "unfinished", "version1.zip"))
 	for _, coordinator := range cluster.Coordinators {
 		require.NoError(t, coordinator.Erase())
 	}
@@ -44,11 +48,12 @@ func TestUnfinishedOperationsComplete(t *testing.T) {
 	node.Query(t, "ALTER TABLE pending ATTACH PARTITION 2")
 	node.Query(t, "ALTER TABLE archived ATTACH PARTITION 1")
 	node.Query(t, "ALTER TABLE archived ON CLUSTER main ATTACH BACKUP 'b' PARTITION 3 SETTINGS backup_row_count = 60")
-	node.MustExecuteWithRetries(t, client.Request{Query: "INSERT INTO unstarted SETTINGS insert_shard_id = 2 VALUES (1, 1, 1)"})
+	node.MustExecuteWithRetries(t, client.Request{Query: "INSERT INTO unstarted SETTINGS insert_shard_id = 2 VALUES (1, 1, 1)", Token: "new"})
 	node.Query(t, "ALTER TABLE refused MODIFY COMMENT 'altered'")
-	for batch, token := range []string{"0", "1", "2", "3", "", "5"} {
-		node.MustExecuteWithRetries(t, buildBatch("refused_all", batch, token))
+	for batch, token := range []string{"0", "1", "2", "3", ""} {
+		upgrade.requireRetries(t, node, buildBatch("refused_all", batch, token))
 	}
+	node.MustExecuteWithRetries(t, buildBatch("refused_all", 5, "5"))
 	node.Query(t, "OPTIMIZE TABLE refused FINAL")
 	node.Query(t, "CREATE TABLE copied AS refused")
 	for name, rowCount := range map[string]int{"pending": 40, "archived": 60, "unstarted": 1, "refused_all": 60} {

@@ -280,7 +280,10 @@ func (c *checker) checkAbsentFragment(read *Read, sent Fragment, hasOtherFragmen
 		return
 	}
 	for _, attempt := range c.attempts[sent.Batch] {
-		if attempt.Outcome == Succeeded && attempt.End < read.Start && !canBeDropped(attempt.Start) && !c.canLackSaved(read, attempt, sent) {
+		// The refusal of an ambiguous repeat confirms the rows like a success, but writes no dropped or voided partition again.
+		isConfirmed := attempt.Outcome == Succeeded && !canBeDropped(attempt.Start) ||
+			attempt.isAmbiguousRepeat() && !canBeDropped(firstStart) && !c.canBePartial(read, sent)
+		if isConfirmed && attempt.End < read.Start && !c.canLackSaved(read, attempt, sent) {
 			c.reportBatch(SavedIsPresent, sent.Batch, "partition %d is absent; %s", sent.Partition, describeRead(read))
 			return
 		}

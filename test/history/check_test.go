@@ -27,9 +27,9 @@ func (e *example) addInsert(outcome Outcome) *Insert {
 	return &e.Inserts[len(e.Inserts)-1]
 }
 
-func (e *example) addAmbiguousRepeat(followsDisaster bool) {
-	if followsDisaster {
-		e.DataLossFaults = append(e.DataLossFaults, DataLossFault{Kind: NoLoss, Start: e.now + 6, End: e.now + 7})
+func (e *example) addAmbiguousRepeat(earlierFaults ...DataLossFault) {
+	for _, fault := range earlierFaults {
+		e.addIdleFault(fault)
 	}
 	repeat := e.addInsert(Refused)
 	repeat.Code, repeat.Message = errcode.IncorrectData, "equal rows are saved already"
@@ -153,9 +153,17 @@ func TestCheckFindsViolation(t *testing.T) {
 		{"refused but present before the retry", RefusedIsAbsent, func(e *example) { e.addInsert(Refused); e.addRead(0, 1); e.addInsert(Succeeded) }},
 		{"backwards", ReadsAreMonotonic, func(e *example) { e.addInsert(Unknown); e.addRead(0, 1); e.addRead() }},
 		{"drop undone", DroppedIsAbsent, func(e *example) { e.addInsert(Succeeded); e.addDrop(Succeeded); e.addRead(0, 1) }},
-		{"ambiguous without a disaster", ErrorsAreRetryable, func(e *example) { e.addInsert(Succeeded); e.addAmbiguousRepeat(false) }},
-		{"ambiguous with a token", ErrorsAreRetryable, func(e *example) { e.Batches[0].Token = "a"; e.addInsert(Succeeded); e.addAmbiguousRepeat(true) }},
-		{"ambiguous without rows", DuplicateIsTrue, func(e *example) { e.addInsert(Refused); e.addAmbiguousRepeat(true) }},
+		{"ambiguous without a disaster", ErrorsAreRetryable, func(e *example) { e.addInsert(Succeeded); e.addAmbiguousRepeat() }},
+		{"ambiguous although the journals are intact", ErrorsAreRetryable, func(e *example) { e.addInsert(Succeeded); e.addAmbiguousRepeat(harmlessFault) }},
+		{"ambiguous after a restore of another shard", ErrorsAreRetryable, func(e *example) {
+			e.Batches[0].Shard = 1
+			e.addInsert(Succeeded)
+			e.ForcedRestores = []ForcedRestore{{Interval{0, endOfTime}, 2}}
+			e.addAmbiguousRepeat()
+		}},
+		{"ambiguous for lost rows", SavedIsPresent, func(e *example) { e.addLoss(lostHolder); e.addAmbiguousRepeat(); e.addRead() }},
+		{"ambiguous with a token", ErrorsAreRetryable, func(e *example) { e.Batches[0].Token = "a"; e.addInsert(Succeeded); e.addAmbiguousRepeat(lostHolder) }},
+		{"ambiguous without rows", DuplicateIsTrue, func(e *example) { e.addInsert(Refused); e.addAmbiguousRepeat(lostHolder) }},
 		{"bad data saved", BadDataIsRejected, func(e *example) { e.Batches[0].Defect = TokenConflict; e.addInsert(Succeeded) }},
 		{"aborted body saved", BadDataIsRejected, func(e *example) { e.Batches[0].Defect = AbortedBody; e.addInsert(Unknown); e.addRead(0, 1) }},
 		{"column missing without a drop", ErrorsAreRetryable, func(e *example) { e.addReadOfMissingColumn(); e.addColumnDrop() }},

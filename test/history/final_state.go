@@ -36,7 +36,7 @@ func (r *runner) checkFinalState(ctx context.Context) {
 	}
 	if r.local != nil {
 		stopSupervisor()
-		appendRecord(&r.recorder, &r.history.FinalRestoreTimes, r.getTime())
+		appendRecord(&r.recorder, &r.history.ForcedRestores, ForcedRestore{Interval: Interval{r.getTime(), endOfTime}})
 		if err := r.local.eraseMajorities(ctx); err != nil {
 			r.addFailure(ClusterRecovers, "%v", err)
 		}

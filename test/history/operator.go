@@ -124,7 +124,7 @@ func (o operator) repeatRestore(ctx context.Context, flags ...string) (last, all
 }
 
 // acceptReplacedDisks runs the command that status names for a shard that waits only because of one disk, provided that
-// a fault has damaged that disk. The other two are current, so it is not recorded, and excuses no missing row.
+// a fault has damaged that disk. The other two are current, so it excuses no missing row.
 func (c *localCluster) acceptReplacedDisks(ctx context.Context) {
 	c.mutex.Lock()
 	damaged := slices.AppendSeq(slices.Clone(c.replacedNodes), maps.Values(c.damagedNodes))
@@ -134,9 +134,11 @@ func (c *localCluster) acceptReplacedDisks(ctx context.Context) {
 		for _, node := range damaged {
 			if strings.Contains(problem.Action, "run `lodestone restore "+assumeLostFlag+" "+node.Name+"`") {
 				sender := operator{c, rand.New(rand.NewPCG(0, 0)), []*localcluster.Node{node}}
+				start := c.runner.getTime()
 				if _, err := sender.executeRestore(ctx, assumeLostFlag, node.Name); err != nil {
 					c.runner.logEvent("%v", err)
 				}
+				appendRecord(&c.runner.recorder, &c.runner.history.ForcedRestores, ForcedRestore{Interval{start, c.runner.getTime()}, node.Shard})
 				return
 			}
 		}

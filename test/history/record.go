@@ -182,6 +182,12 @@ type Fault struct {
 // Interval is a range of time. End is endOfTime while it lasts.
 type Interval struct{ Start, End time.Duration }
 
+// ForcedRestore is a run of --assume-lost outside a disaster. It may lose no row.
+type ForcedRestore struct {
+	Interval
+	Shard int // 0 for all shards.
+}
+
 // DataLossKind names the flag whose documented loss a disaster can cause.
 type DataLossKind string
 
@@ -199,6 +205,7 @@ type DataLossFault struct {
 	Shard int
 	// HolderReturns says that a disk with all rows that the command gave up is back by End.
 	HolderReturns bool
+	LosesJournals bool   // At least two replicas start without their journals.
 	Survivor      string // The node whose disk AssumeLost keeps.
 	Partition     uint32 // The one in which VoidMissing loses parts.
 	// Only the inserts between Start and DamageTime are at risk, and only from CommandTime, which follows the
@@ -238,8 +245,7 @@ type History struct {
 	DataLossFaults []DataLossFault
 	// RegistryOutages covers every time at which the registry can be damaged, or unreachable for a node.
 	RegistryOutages []Interval
-	// FinalRestoreTimes has the start of the forced restore of every shard that ends a local run. It may lose no row.
-	FinalRestoreTimes []time.Duration
+	ForcedRestores  []ForcedRestore
 	// Failures are the violations that need no analysis, such as a crash.
 	Failures []Violation
 }
@@ -255,7 +261,7 @@ func (h *History) Save(path string) error {
 	return errors.Join(encodeLines(encoder, "start_time", []time.Time{h.StartTime}), encodeLines(encoder, "fault", h.Faults),
 		encodeLines(encoder, "disaster", h.DataLossFaults), encodeLines(encoder, "failure", h.Failures), encodeLines(encoder, "statement", h.Statements),
 		encodeLines(encoder, "registry_outage", h.RegistryOutages), encodeLines(encoder, "batch", h.Batches), encodeLines(encoder, "insert", h.Inserts),
-		encodeLines(encoder, "read", h.Reads), encodeLines(encoder, "final_restore", h.FinalRestoreTimes), compressor.Close(), file.Close())
+		encodeLines(encoder, "read", h.Reads), encodeLines(encoder, "forced_restore", h.ForcedRestores), compressor.Close(), file.Close())
 }
 
 func encodeLines[T any](encoder *json.Encoder, key string, values []T) error {

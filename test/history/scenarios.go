@@ -125,6 +125,7 @@ func (d *activeDataLossFault) forkTwice(ctx context.Context) error {
 // unmountTwoDisks starts a lagging replica beside two empty disks. Their originals return one at a time, because
 // new inserts can be on only the two replacements.
 func (d *activeDataLossFault) unmountTwoDisks(ctx context.Context) error {
+	d.record.LosesJournals = true
 	err := d.saveWithoutSurvivor(ctx, d.killSurvivor)
 	isWiped := d.record.Kind == AssumeLost || d.random.IntN(2) == 0
 	if isWiped {
@@ -293,6 +294,7 @@ func (d *activeDataLossFault) loseParts(ctx context.Context) error {
 
 // loseJournals deletes the journals of the shard, and for FromParts the registry. Half of the time one replica is behind.
 func (d *activeDataLossFault) loseJournals(ctx context.Context) error {
+	d.record.LosesJournals = true
 	if d.random.IntN(2) == 0 {
 		d.replicas[0].Kill()
 	}

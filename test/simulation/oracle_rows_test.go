@@ -41,11 +41,11 @@ func (o *oracle) observeRefusal(parts []builtPart) {
 // checkRefusal allows a refused attempt only as a copy of rows that another attempt has logged: on an operator's command,
 // or to complete an insert after --from-parts.
 func (o *oracle) checkRefusal(s *share) {
-	if !s.isLogged || !s.isRefused || s.isApproved {
+	if !s.isLogged || !s.isRefused {
 		return
 	}
 	for _, records := range o.contents {
-		if s.ticketEpoch < o.rebuiltEpoch && slices.ContainsFunc(records, func(r insertRecord) bool { return r.key == s.key && r.isLogged && !r.isRefused }) {
+		if (s.isApproved || s.ticketEpoch < o.rebuiltEpoch) && slices.ContainsFunc(records, func(r insertRecord) bool { return r.key == s.key && r.isLogged && !r.isRefused }) {
 			return
 		}
 	}

@@ -60,7 +60,9 @@ func (o *oracle) checkAmbiguous(i *insert, shares []*loggedShare, a *attempt) {
 	o.recordCoverage("ambiguous age")
 	hasOpenAge := func(s *loggedShare) bool {
 		isOfEarlierEpoch := a.leader.applied.getAncestor(s.index).head.Position.Epoch < a.reply.Position.Epoch
-		return s.isReplayed || s.indexedAt != manifest.InsertClock{} || isOfEarlierEpoch
+		// An election alone can hide seconds, but no insert.
+		hasLostRecords := s.clock.Count <= a.leader.machine.Manifest().RecordLossCount
+		return s.isReplayed || s.indexedAt != manifest.InsertClock{} || isOfEarlierEpoch && (i.window.Seconds != 0 || hasLostRecords)
 	}
 	if i.window == (manifest.Window{}) || !slices.ContainsFunc(slices.Concat(shares, a.reservedAt.model.listShares(i.number)), hasOpenAge) {
 		o.fail("block %d is refused as ambiguous, but the log has the age of its rows", i.number)

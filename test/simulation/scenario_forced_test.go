@@ -123,6 +123,8 @@ func runEarlierStagedFileBesideLostPart(s *script, r1, r2, r3 *node) {
 	}
 	s.voidMissing()
 	s.checkHeld(r2, replay.Unlogged)
+	s.replayHeldFiles(r2)
+	s.checkCopies(lost, "3", 1)
 }
 
 // The volumes of both holders are not mounted at first.

@@ -62,6 +62,8 @@ func runStagedSiblingOfLostPart(s *script, r1, r2, r3 *node) {
 	s.waitForSync(r3, r1, r2)
 	s.checkHeld(r2, replay.Incomplete)
 	s.checkCopies(saved, "3", 0)
+	s.replayHeldFiles(r2)
+	s.checkCopies(saved, "3", 1)
 }
 
 // abandonInsert makes r2 lead a history without an insert that r1, which is isolated, has journaled.
@@ -81,6 +83,15 @@ func (s *script) checkHeld(n *node, expectedReason replay.Reason) {
 			s.fail("%s is held as %s, expected %s", name, reason, expectedReason)
 		}
 	}
+}
+
+// replayHeldFiles runs the operator's command on n until it holds no file.
+func (s *script) replayHeldFiles(n *node) {
+	s.waitFor(names[n.replica]+" has replayed its held files", func() bool {
+		n.deliver(n.process, func() { n.resolveHeldFiles(true) })
+		s.runFor(electionTime)
+		return len(n.disk.held) == 0
+	})
 }
 
 // abandonSavedInsert makes r3 lead a history without a saved insert of which r1, which is down, has the only copy.
