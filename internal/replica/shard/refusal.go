@@ -25,7 +25,8 @@ const (
 // ProbeMethod succeeds if the replica can store a small file for the table with the given UUID.
 var ProbeMethod = peer.NewStreamMethod[string]("group.probe")
 
-var errAmbiguousRetry = errcode.New(errcode.IncorrectData, "equal rows are saved already, and it is unknown whether their deduplication window has ended, "+
+var errAmbiguousRetry = errcode.New(errcode.IncorrectData, "equal rows are saved already, except in partitions that were dropped or lost since, "+
+	"and it is unknown whether their deduplication window has ended, "+
 	"because of a change of the leader, a forced restore, a salvage, a load of a backup, or refused repeats of the insert; "+
 	"nothing was stored now: if this is a new insert and not a retry, give it an insert_deduplication_token")
 
