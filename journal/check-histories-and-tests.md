@@ -23,7 +23,7 @@ All 298 errors are the refusal of [an insert of unknown age](window-edge.md), wh
 the rows, and a disaster between the two. With the 261 outside the table of partition DDL relabeled as duplicates, which requires their rows, the histories had no further violation.
 The other 37 could not be judged so, because that refusal writes no dropped partition again. No restore asked for `--keep-unproven`.
 
-None of the six met the wait after a restart of etcd and the nodes beside an empty disk. Two more runs, on 7dca8670, looked for it with the operator:
+None of the six met the wait after a restart of etcd and the nodes beside an empty disk. Two more runs, on 35a6b76a with the changes below, looked for it with the operator:
 
 | Seed | Faults | Result |
 | --- | --- | --- |
@@ -33,7 +33,7 @@ None of the six met the wait after a restart of etcd and the nodes beside an emp
 The evidence is short in that wait. The empty disk can have been one of the two holders of an insert. If the other holder and etcd both run on old copies,
 every disk and key equals that of a power loss, so resuming alone would bring back LOSS-20. Its cost goes beyond the command: retries without a token get code 117 for the rest of the window.
 
-`test/history` on 7dca8670, which has the changes below. The short runs had `-duration 30s -round-duration 4s -writers 6`.
+`test/history` on 35a6b76a with the changes below. The short runs had `-duration 30s -round-duration 4s -writers 6`.
 
 | Seed | Disasters | Saved inserts | Violations |
 | --- | --- | --- | --- |
