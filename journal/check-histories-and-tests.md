@@ -86,4 +86,5 @@ Four rows keep a remainder. Only the first has a test; the others are known from
 - LOSS-55: `--from-parts` lists two attempts only if their block ranges are disjoint, and merges can make them overlap.
 - WRONG-81 and WRONG-98 still hold for an attempt that 76083bc has saved.
 
-Those of LOSS-55, WRONG-81 and WRONG-98 were in no page of the manual, and are now among the [known limits](../docs/guarantees.md#known-limits).
+Those of LOSS-55, WRONG-81 and WRONG-98 were in no page of the manual, and were added to the [known limits](../docs/guarantees.md#known-limits).
+Since then, [a listing](forced-restore-decisions.md#two-attempts-of-9e569eb-in-merged-parts) has closed LOSS-55, and [a hold](fallback-token-origin.md#attempts-that-76083bc-has-saved) has narrowed WRONG-98.

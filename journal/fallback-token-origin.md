@@ -32,4 +32,22 @@ record of a token has, so a salvage or a load can derive it, also from a record 
 ## Cost and limits
 
 An insert with a fallback token has four index records instead of three. A retry with such a default makes up to three more reservations. Neither was measured.
-An attempt that 76083bc has saved has a random origin, so the two bugs remain for it. So they do for one that has inherited the origin of a dropped, equal insert with another token.
+An attempt that has inherited the origin of a dropped, equal insert with another token keeps both bugs.
+
+## Attempts that 76083bc has saved
+
+Their origin is random. Both bugs were reproduced with that binary, and they differ in what the records show.
+
+**The salvage (WRONG-98) holds the insert.** The lost attempt has the ID of its token, and its record says that this is a fallback token. Only the retry cannot be found. Before finalization, a salvage therefore
+holds each such insert from before the last change of the columns, if the table has dropped one. That includes inserts without a retry, and every token of 9e569eb, which did not record the kind. No insert of a client is refused.
+`TestSalvageHoldsFallbackInsertThatPreviousReleaseCanHaveSavedAgain` has 2 rows for 1 without the rule.
+
+A salvage that first runs after finalization can still double it. Finalization needs every node, whose salvage begins at its start, so that takes a salvage that is still pending, or a node that `--assume-lost` has omitted.
+Nothing records whether a drop preceded the finalization. A hold at every version would also stop the salvage of every such insert in clusters that never ran 76083bc, and was not built.
+
+**The retry after the window (WRONG-81) cannot be told from a distinct insert.** The record has the token only in the request ID, a hash of the token and the *unscoped* hash of the input. Its alias and its input digest
+are SHA-256 hashes of the user and the input's hash, so neither gives that operand back, and a retry in other bytes cannot compute it. The record of token `a` and that of token `b` are thus alike to the retry of `a`. A random origin also looks like one
+that derives from another token, so the record does not even show its release. A refusal would have to hit every equal insert with a new fallback token, at any age and in every cluster, which ends the window for them.
+`TestFallbackTokenOfPreviousReleaseMatchesOnlyItsBytesAfterWindow` pins the case, and its bounds: other bytes within the window and the same bytes after it count once.
+
+By reading, the same holds in a salvage if 76083bc has identified the *lost* attempt by its content, and its retry has other bytes and another value of a default that derives from `now()`. That has no test.

@@ -59,3 +59,11 @@ history. Before this rule a replica that returned in time made the flag harmless
 | --- | --- |
 | Let the oracle accept the loss, because the flag permits it | Rejected: the operator had not seen the choice. |
 | `--keep-history NODE`, like `--keep-catalog` | Chosen. `--assume-lost` waits, and both seeds, and the four that 50,000 further schedules found, pass without a change of the oracle's rule. |
+
+## Two attempts of 9e569eb in merged parts
+
+`--from-parts` first listed two attempts ([LOSS-55](LOSS-55.md)) only if their block ranges were disjoint. A record in a merged part has the range of the whole part, so an overlap proves nothing. Under a partition key
+with a nondeterministic default it now lists every insert of several partitions that has neither an assignment hash nor digests. That includes single attempts and supplied keys, and costs one `--keep-unproven`.
+A first version also listed inserts with a random block ID, which have no digests in any release, but only one attempt.
+Under any other key both attempts have the same rows in each partition, so an overlap lists nothing. The key comes from the catalog's definition, which the inspection compiles only if it has found such a record.
+`TestFromPartsListsStoredInsertUnderVaryingKey` fails without the rule.

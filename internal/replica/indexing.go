@@ -2,9 +2,11 @@ package replica
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	insertidentity "lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -43,9 +45,20 @@ func (g *group) readInserts(ctx context.Context, handle *part.File) (inserts []p
 	return inserts, errors.Join(err, ctx.Err())
 }
 
+// canKeyVary implements inventory.Inspection.CanKeyVary. It is true for an unusable definition.
+func (h *Host) canKeyVary(definition []byte) bool {
+	table := &schema.Table{}
+	if json.Unmarshal(definition, table) != nil {
+		return true
+	}
+	layout, err := h.config.CompileTable(table)
+	return err != nil || recovery.CanKeyVary(table, layout)
+}
+
 func (g *group) inspectFiles(ctx context.Context, request *replication.IndexRequest, handles []*part.File) (*inventory.Inspection, *inventory.InsertOrder, error) {
 	inspection := &inventory.Inspection{
 		Files: request.Files, Versions: make([]uint64, len(handles)), Repeated: map[manifest.Range]bool{}, ClockSeconds: request.Clock.Seconds,
+		CanKeyVary: g.host.canKeyVary,
 	}
 	order := &inventory.InsertOrder{}
 	var clockPosition manifest.Position // A history from part files continues the clock of the newest that has one.

@@ -1,8 +1,11 @@
 package faults
 
 import (
+	"fmt"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -82,4 +85,35 @@ func TestSalvageDoesNotDoubleFallbackRetryWithOtherBytesAndSkippedField(t *testi
 	require.NoError(t, f.runInsert(writingNode, ingest.Options{FallbackToken: "first", ShardID: 2}, "JSONEachRow", `{"c1": 6, "unknown": 1}`))
 	f.shards[0].Start(0)
 	f.requireRowCounts(1, 1)
+}
+
+// The retry has a random origin ID, so no lookup that derives from the record of the lost attempt finds it.
+func TestSalvageHoldsFallbackInsertThatPreviousReleaseCanHaveSavedAgain(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{Shards: 2, Binary: clustertest.GetReleasedBinary(t)})
+	cluster := f.Cluster
+	f.Cluster, f.shardID = &clustertest.Cluster{Cluster: cluster.Cluster, Nodes: f.Nodes[:3]}, 1
+	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.query(holder, "CREATE TABLE amounts (id UInt8, r UInt64 DEFAULT rand64(), author String MATERIALIZED currentUser()) ENGINE = ReplicatedMergeTree ORDER BY id")
+	const template = `INSERT INTO amounts SETTINGS insert_shard_id = 1, insert_fallback_token = '%d' FORMAT JSONEachRow {"id":%s%[1]d}`
+	f.query(lagging, "SYSTEM SYNC REPLICA amounts")
+	lagging.Kill()
+	f.query(holder, fmt.Sprintf(template, 1, ""))
+	f.waitForNoStagedFiles(holder)
+	f.loseHolder(holder, erased, lagging)
+	f.query(lagging, "SYSTEM DROP REPLICA '"+holder.Name+"'")
+	f.query(lagging, "ALTER TABLE amounts DROP COLUMN r")
+	f.query(lagging, fmt.Sprintf(template, 1, " "))
+	for _, node := range cluster.Nodes {
+		if node.Command[0] = clustertest.GetBinary(t); node != holder {
+			require.NoError(t, node.Restart(t.Context()))
+		}
+	}
+	f.startNodes(holder)
+	f.query(holder, "SYSTEM SYNC REPLICA amounts")
+	if rowCount := f.queryNumber(holder, "SELECT count() FROM amounts"); rowCount != 1 {
+		t.Fatalf("%d rows, expected 1", rowCount)
+	}
+	cluster.FinalizeUpgrade(t)
+	f.requireCommand("salvage list", 2, "Held: 1 insert")
 }

@@ -113,3 +113,32 @@ func TestSalvageCompletesNoStoredInsertUnderVaryingKey(t *testing.T) {
 		})
 	}
 }
+
+// The records of the two partitions overlap, as those of two attempts can after merges.
+func TestFromPartsListsStoredInsertUnderVaryingKey(t *testing.T) {
+	t.Parallel()
+	for keyDefault, expectedPartitionCount := range map[string]int{"rand64()": len(shardtest.Partitions), "c2": 0} {
+		t.Run(keyDefault, func(t *testing.T) {
+			t.Parallel()
+			s := createShardWithKeyDefault(t, keyDefault)
+			s.Insert(0)
+			s.Verify(shardtest.ListShares(0))
+			s.Stop(0, 1, 2)
+			restartWithoutJournals(t, s)
+			s.WaitUntil("the restore lists the expected partitions", func(ctx context.Context) error {
+				report, err := s.Client.Restore(ctx, shardtest.Group, shard.RestoreOptions{FromParts: true})
+				if err == nil && expectedPartitionCount > 0 {
+					t.Fatalf("the restore succeeds with %+v, expected it to stop", report)
+				}
+				if report != nil && expectedPartitionCount > 0 && len(report.Unproven) == expectedPartitionCount {
+					return nil
+				}
+				return err
+			})
+			if expectedPartitionCount > 0 {
+				s.Restore(shard.RestoreOptions{Unproven: inventory.Choice{KeepsOthers: true}})
+			}
+			s.Verify(shardtest.ListShares(0))
+		})
+	}
+}

@@ -89,3 +89,25 @@ func checkKeyedDigest(t *testing.T, node *clustertest.Node) {
 		return nil
 	}))
 }
+
+// A record of 76083bc has its token only in a hash with the input bytes, so a retry in other bytes looks like an equal insert with another token.
+func TestFallbackTokenOfPreviousReleaseMatchesOnlyItsBytesAfterWindow(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Binary: clustertest.GetReleasedBinary(t)})
+	node := cluster.Nodes[0]
+	const endWindow = "INSERT INTO t SETTINGS insert_deduplicate = 0 VALUES (3)"
+	csv, tsv := formatFallbackInsert("a", "CSV"), formatFallbackInsert("a", "TSV")
+	replaceTable(t, node, "(id UInt8, author String MATERIALIZED currentUser()) ORDER BY id SETTINGS replicated_deduplication_window = 1")
+	runStatements(t, node, csv)
+	for _, upgraded := range cluster.Nodes {
+		upgraded.Command[0] = clustertest.GetBinary(t)
+		require.NoError(t, upgraded.Restart(t.Context()))
+	}
+	checkDuplicates(t, node, []client.Request{{Query: tsv}})
+	runStatements(t, node, endWindow, csv)
+	checkRowCount(t, node, "other bytes within the window, and the same bytes after it", 3)
+	runStatements(t, node, tsv)
+	checkRowCount(t, node, "other bytes after the window", 5)
+	runStatements(t, node, endWindow, csv, tsv, formatFallbackInsert("a", "TSVRaw"))
+	checkRowCount(t, node, "retries of an attempt that this release has saved", 6)
+}

@@ -36,6 +36,11 @@ func GetKind(block manifest.Block) Kind {
 	return Token
 }
 
+// MayHaveFallbackTokenID reports whether the ID of block can be that of an insert_fallback_token. 9e569eb did not record the kind of a token.
+func MayHaveFallbackTokenID(block manifest.Block) bool {
+	return GetKind(block) == Token && (block.Keys.RequestID != schema.BlockID{} || block.Keys == schema.InsertKeys{})
+}
+
 // MakeTokenID returns the block ID of token. It is stored, so it must never change. The prefix keeps a token from
 // colliding with a content hash.
 func MakeTokenID(token string) schema.BlockID { return xxh3.HashString128("token:" + token).Bytes() }

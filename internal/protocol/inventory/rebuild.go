@@ -62,6 +62,10 @@ type Inspection struct {
 	Repeated map[manifest.Range]bool
 	// Doubts holds the results of AddRecords, by expected part.
 	Doubts map[manifest.Range]manifest.Doubt
+	// CanKeyVary, if not nil, reports whether two attempts can put a row in different partitions under a manifest.Table.Definition.
+	CanKeyVary func(definition []byte) bool
+	// hasUnknownAssignment holds the expected parts with an insert of several partitions that lacks HasKnownAssignment.
+	hasUnknownAssignment map[manifest.Range]bool
 	// ClockSeconds is the manifest.InsertClock.Seconds from which the history continues.
 	ClockSeconds uint64
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
@@ -56,13 +57,19 @@ func (i *Inspection) ListUnproven(state *manifest.Manifest, table *manifest.Tabl
 		part := findExpectedRange(state, file.GetRange())
 		doubts[part] = cmp.Or(doubts[part], table.FindPartDoubt(file.GetRange(), file.Epoch, i.Versions[index]), i.Doubts[part])
 	}
+	// A record in a merged part has only the block range of that part, so an overlap does not prove a single attempt.
+	if len(i.hasUnknownAssignment) > 0 && i.CanKeyVary != nil && i.CanKeyVary(table.Definition) {
+		for part := range i.hasUnknownAssignment {
+			doubts[part] = cmp.Or(doubts[part], manifest.MayMixAttempts)
+		}
+	}
 	return listUnproven(state, func(part MissingPart) manifest.Doubt { return doubts[part.GetRange()] })
 }
 
 // AddRecords takes the records of one block ID, and marks the parts of each insert that nothing shows to be whole.
 func (i *Inspection) AddRecords(state *manifest.Manifest, indexed []manifest.BlockWrite) {
 	if i.Doubts == nil {
-		i.Doubts = map[manifest.Range]manifest.Doubt{}
+		i.Doubts, i.hasUnknownAssignment = map[manifest.Range]manifest.Doubt{}, map[manifest.Range]bool{}
 	}
 	writes := state.ListLiveWrites(indexed)
 	for _, write := range writes {
@@ -71,6 +78,8 @@ func (i *Inspection) AddRecords(state *manifest.Manifest, indexed []manifest.Blo
 			if doubt != manifest.NoDoubt {
 				part := findExpectedRange(state, write.GetRange(id))
 				i.Doubts[part] = max(i.Doubts[part], doubt) // The same one in any order of the calls.
+			} else if write.PartitionCount > 1 && !write.HasKnownAssignment() && write.ContentHash != (schema.ContentHash{}) { // A random ID has one attempt.
+				i.hasUnknownAssignment[findExpectedRange(state, write.GetRange(id))] = true
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
@@ -60,20 +61,23 @@ func TestRebuildListsInsertsThatMayNotBeWhole(t *testing.T) {
 	for name, test := range map[string]struct {
 		indexes           []uint64 // Of the partitions a and b, as far as they exist.
 		hasAssignmentHash bool
+		canKeyVary        bool
 		expected          manifest.Doubt
 	}{
-		"one attempt":                        {[]uint64{5, 5}, false, manifest.NoDoubt},
-		"lost partition":                     {[]uint64{5}, true, manifest.MayBePartial},
-		"two attempts":                       {[]uint64{5, 7}, true, manifest.NoDoubt},
-		"two attempts of an earlier release": {[]uint64{5, 7}, false, manifest.MayMixAttempts},
+		"one attempt":                        {[]uint64{5, 5}, false, false, manifest.NoDoubt},
+		"lost partition":                     {[]uint64{5}, true, false, manifest.MayBePartial},
+		"two attempts":                       {[]uint64{5, 7}, true, false, manifest.NoDoubt},
+		"two attempts of an earlier release": {[]uint64{5, 7}, false, false, manifest.MayMixAttempts},
+		"overlap under a varying key":        {[]uint64{5, 5}, false, true, manifest.MayMixAttempts},
+		"hash under a varying key":           {[]uint64{5, 7}, true, true, manifest.NoDoubt},
 	} {
-		inspection := &inventory.Inspection{Versions: make([]uint64, len(test.indexes))}
+		inspection := &inventory.Inspection{Versions: make([]uint64, len(test.indexes)), CanKeyVary: func([]byte) bool { return test.canKeyVary }}
 		var writes []manifest.BlockWrite
 		for offset, index := range test.indexes {
 			file := inventory.File{Partition: "ab"[offset : offset+1], Min: index, Max: index, RowCount: 1, Epoch: 1}
 			inspection.Files = append(inspection.Files, file)
 			writes = append(writes, manifest.BlockWrite{
-				BlockIdentity: manifest.BlockIdentity{PartitionCount: 2, HasAssignmentHash: test.hasAssignmentHash},
+				BlockIdentity: manifest.BlockIdentity{ContentHash: schema.ContentHash{1}, PartitionCount: 2, HasAssignmentHash: test.hasAssignmentHash},
 				Position:      file.Position(), Partitions: []string{file.Partition}, IndexedIn: 9,
 			})
 		}
@@ -84,5 +88,19 @@ func TestRebuildListsInsertsThatMayNotBeWhole(t *testing.T) {
 		if !isExpected || test.expected != manifest.NoDoubt && len(parts) != len(test.indexes) {
 			t.Errorf("%s: parts %+v, expected the doubt %q for all", name, parts, test.expected)
 		}
+	}
+}
+
+func TestRebuildDoesNotListInsertWithRandomIDUnderVaryingKey(t *testing.T) {
+	file := inventory.File{Partition: "a", Min: 5, Max: 5, RowCount: 1, Epoch: 1}
+	other := file
+	other.Partition = "b"
+	inspection := &inventory.Inspection{Files: []inventory.File{file, other}, Versions: make([]uint64, 2), CanKeyVary: func([]byte) bool { return true }}
+	state := inventory.Rebuild(inspection.Files, 9)
+	inspection.AddRecords(state, []manifest.BlockWrite{
+		{BlockIdentity: manifest.BlockIdentity{PartitionCount: 2}, Position: file.Position(), Partitions: []string{"a", "b"}, IndexedIn: 9},
+	})
+	if parts := inspection.ListUnproven(state, &manifest.Table{}); parts != nil {
+		t.Errorf("parts %+v, expected none", parts)
 	}
 }

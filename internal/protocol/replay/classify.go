@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/insertion"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -78,6 +79,9 @@ type History struct {
 	CanKeyVary bool
 	// HasDroppedVaryingDefault says that such a default, which is part of the block ID of an insert without a token, was dropped.
 	HasDroppedVaryingDefault bool
+	// MayHaveUnlinkedRetry says that a column was dropped, and that 76083bc can have saved a retry since. The origin ID of such a retry
+	// does not derive from its insert_fallback_token.
+	MayHaveUnlinkedRetry bool
 	// WasDiscarded, if not nil, reports whether an operator has discarded a copy of a share.
 	WasDiscarded func(Share) bool
 }
@@ -170,6 +174,8 @@ func (h History) findDoubt(share Share, verdict manifest.Verdict) Reason {
 	case slices.ContainsFunc(h.Table.ListOperationsAfter(share.TableVersion), canDropRetry):
 		return Retried
 	case h.HasDroppedVaryingDefault && share.Block.HasContentID() && share.TableVersion < h.Table.FenceVersion:
+		return Unmatched
+	case h.MayHaveUnlinkedRetry && identity.MayHaveFallbackTokenID(share.Block) && share.TableVersion < h.Table.FenceVersion:
 		return Unmatched
 	}
 	return ""

@@ -40,7 +40,7 @@ func (g *Backups) findAmbiguousRows(insert equalInsert) ([]manifest.Range, error
 // findMixedBlocks returns the indexes of the blocks whose selections would complete an insert with rows of what can be another
 // attempt: it has not recorded its assignment of rows to partitions, and a default can have changed that assignment.
 func (g *groupClient) findMixedBlocks(batch replay.Batch, selections []shard.Selection) map[int]bool {
-	isKeyFixed, isMixed := !canKeyVary(g.getTable()), map[int]bool{}
+	isKeyFixed, isMixed := !CanKeyVary(g.getTable()), map[int]bool{}
 	for _, selection := range selections {
 		isAbsent := func(file *replay.File) bool { return !slices.Contains(selection.SavedPartitions, file.Partition) }
 		completesInsert := len(selection.SavedPartitions) > 0 && slices.ContainsFunc(batch.Sources[selection.Block], isAbsent)

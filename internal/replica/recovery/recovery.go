@@ -104,8 +104,8 @@ func (g *groupClient) getTable() (table *schema.Table, layout Layout) {
 	return table, layout
 }
 
-// canKeyVary reports whether a default such as now() can put the rows of two attempts in different partitions. table can be nil.
-func canKeyVary(table *schema.Table, layout Layout) bool {
+// CanKeyVary reports whether a default such as now() can put the rows of two attempts in different partitions. table can be nil.
+func CanKeyVary(table *schema.Table, layout Layout) bool {
 	return table == nil || layout.CanPartitionKeyVary(slices.Repeat([]bool{true}, len(table.Columns)))
 }
 

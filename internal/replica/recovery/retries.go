@@ -71,7 +71,7 @@ func (r *replayer) listRetryLookups(block manifest.Block, insertVersion uint64) 
 		if r.droppedFiles == nil && r.table.ShardCount > 1 && deduplication.HasChangedColumns() {
 			return []retryLookup{{blockID: schema.BlockID(block.ContentHash)}}
 		}
-	case identity.GetKind(block) == identity.Token && len(deduplication.DroppedColumns) > 0:
+	case identity.MayHaveFallbackTokenID(block) && len(deduplication.DroppedColumns) > 0:
 		return listFallbackLookups(block)
 	}
 	return nil
@@ -79,11 +79,9 @@ func (r *replayer) listRetryLookups(block manifest.Block, insertVersion uint64) 
 
 // listFallbackLookups returns the IDs of a retry of block, if an insert_fallback_token can have identified that because of a default such as now().
 func listFallbackLookups(block manifest.Block) []retryLookup {
-	valueHash, inputHash := block.ContentHash, schema.ContentHash{} // 9e569eb did not record the kind of a token.
+	valueHash, inputHash := block.ContentHash, schema.ContentHash{}
 	if block.Keys.RequestID != (schema.BlockID{}) {
 		valueHash, inputHash = block.ContentHash.RestoreHashes(schema.ContentHash(block.Keys.RequestID))
-	} else if block.Keys != (schema.InsertKeys{}) {
-		return nil
 	}
 	lookups := []retryLookup{
 		{blockID: manifest.MakeOriginBlockID(window.MakeOriginID(block.ID, valueHash)), includesOwnShard: true},

@@ -95,8 +95,9 @@ func (g *Salvager) runPass(ctx context.Context, run func(*salvagePass) error) er
 		if p.history.Table = g.Machine.GetSalvageTable(); p.history.Table == nil || table == nil {
 			return false
 		}
-		p.replayer, p.history.CanKeyVary = g.createReplayer(), canKeyVary(table, layout)
+		p.replayer, p.history.CanKeyVary = g.createReplayer(), CanKeyVary(table, layout)
 		p.history.HasDroppedVaryingDefault = len(table.Deduplication.EarlierColumns) > 0
+		p.history.MayHaveUnlinkedRetry = len(table.Deduplication.DroppedColumns) > 0 && g.FormatVersion.Get() < clusterformat.Version4
 		return true
 	}); err != nil {
 		return fmt.Errorf("wait for the replica to apply the log of a leader: %w", err)
