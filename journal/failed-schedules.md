@@ -32,3 +32,19 @@ simulated operator replayed every acknowledged one. The product wrote nothing by
 | The operator discards such an insert, as the runbook says | Chosen. It does so only for rows without an order, so the product must still apply every other drop. |
 
 The runbook had said that a drop ends every hold, and now excludes `undated`. Scenario `drop-follows-omission-of-lost-generation`, mutation `unordered-drop-ends-no-hold`.
+
+## Seed 2704076819: the operator omitted `--void-missing`
+
+After a forced restore of the catalog, the status named `--from-parts --void-missing` for a shard that had never started. The simulated operator ran only
+`--from-parts`, so the shard waited. The operator now passes both in that state. The product is unchanged.
+
+## Seed 2704186724: a visible retry replaced a detached insert
+
+**Cause.** After a fork, salvage found a saved insert whose partition had been detached since. The shard had its retry, which was newer than the detach and so visible.
+Salvage took it for a duplicate and removed the file. A drop then removed the retry, and `ATTACH PARTITION` lacked the row. 76083bc set every detached file aside.
+
+| Option | Result |
+| --- | --- |
+| Hold every file of a detached partition | Rejected: the ordinary fork, in which the shard has the same detached rows, would need an operator. |
+| Add the case to `ClassifyInsert` only | The first attempt. It changed nothing, because a replay classified only the inserts that the shard lacks. |
+| Classify each insert again after the commit, with the partition that the verdict calls detached | Chosen. A verdict names one partition, so an insert with two detached partitions stays held until one is attached. |

@@ -102,6 +102,34 @@ func TestRetryOrDropEndsHoldWithoutOperator(t *testing.T) {
 	s.Verify(shardtest.ListShares())
 }
 
+// A drop removes the visible retry, but spares the detached rows of the first attempt.
+func TestVisibleRetryDoesNotReplaceDetachedInsert(t *testing.T) {
+	t.Parallel()
+	s := createShard(t)
+	abandonBatch(s, 0)
+	s.ApplyOperation(manifest.DetachPartition, shardtest.Partitions[0])
+	s.Insert(0)
+	s.Start(0)
+	requireHeld(t, s, replay.Detached)
+	s.ApplyOperation(manifest.DropPartition, shardtest.Partitions[0])
+	s.ApplyOperation(manifest.AttachPartition, shardtest.Partitions[0])
+	s.ReplayHeld()
+	s.Verify(shardtest.ListShares(0))
+	waitForHeldFiles(s, 0)
+}
+
+func TestDetachedRetryNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	s := createShard(t)
+	abandonBatch(s, 0)
+	s.Insert(0)
+	s.ApplyOperation(manifest.DetachPartition, shardtest.Partitions[0])
+	s.Start(0)
+	requireHeld(t, s)
+	s.ApplyOperation(manifest.AttachPartition, shardtest.Partitions[0])
+	s.Verify(shardtest.ListShares(0))
+}
+
 func TestHeldInsertSurvivesLossOfItsFirstDisk(t *testing.T) {
 	t.Parallel()
 	s := startWithDetachedHold(t)

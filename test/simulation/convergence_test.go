@@ -154,6 +154,8 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 		command.AssumeLost = damaged | g.findReplacedDisks()
 		command.FromParts = !slices.ContainsFunc(g.nodes[:], func(n *node) bool { return n.machine.GetStatus().LastIndex > 0 })
 	}
+	// A forced catalog cannot tell that a shard has never started. The flag gives up nothing there, because nothing was ever logged.
+	command.VoidMissing = command.VoidMissing || command.FromParts && g.catalog.loss.lastVersion > 0 && len(g.oracle.positions) == 0
 	// Every disk can lack a committed epoch only if both of its holders are damaged.
 	command.AdoptRegistry = damaged.Len() >= 2 && g.diskFaultCount > 0
 	return g.chooseForcedBranch(command)

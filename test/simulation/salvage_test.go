@@ -136,8 +136,10 @@ func (r *salvageRun) replayBatches(batches []replay.Batch, finish func()) {
 	run.observe = func(a *attempt) {
 		r.log("%s replays %v: outcome %d at %s %s", names[r.replica], a.reservation.Verdicts, a.reply.Outcome, a.reply.Position, a.reply.Message)
 		for index := 0; index < len(batch.Blocks) && a.reply.Outcome == replication.Done; index++ {
-			if kind := run.decisions.GetResult(index).Kind; kind == insertion.Conflict || kind == insertion.Moved {
+			if result := run.decisions.GetResult(index); result.Kind == insertion.Conflict || result.Kind == insertion.Moved {
 				r.holdFiles(batch.Sources[index], replay.Conflict)
+			} else if decision := replay.ClassifyInsert(batch.GetSavedCandidate(index, result.DetachedPartition), r.history); decision.Action == replay.Hold {
+				r.holdFiles(batch.Sources[index], decision.Reason)
 			}
 			for _, source := range batch.Sources[index] {
 				if !isWithheld[index] {

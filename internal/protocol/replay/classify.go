@@ -72,6 +72,11 @@ func (b *Batch) GetSelectedCandidate(selection insertion.Selection) Candidate {
 	return b.GetCandidate(selection.Block, verdict)
 }
 
+// GetSavedCandidate is GetCandidate for an insert that the group has after a commit. See manifest.Verdict for detachedPartition.
+func (b *Batch) GetSavedCandidate(index int, detachedPartition string) Candidate {
+	return b.GetCandidate(index, manifest.Verdict{Kind: manifest.DuplicateBlock, DetachedPartition: detachedPartition})
+}
+
 // History is what the catalog and the operator have said about the table.
 type History struct {
 	Table *manifest.Table
@@ -116,11 +121,17 @@ func ClassifyInsert(candidate Candidate, history History) Decision {
 	isDetached := func(share Share) bool {
 		return history.Table.GetVisibility(share.File.Partition, share.File.GetVersion()) == manifest.Detached
 	}
+	// The group can have such a share as a visible retry, which a drop would remove although it spares the share.
+	mayBeVisible := func(share Share) bool {
+		return isDetached(share) && share.File.Partition != candidate.Verdict.DetachedPartition
+	}
 	switch kind := candidate.Verdict.Kind; {
 	case kind == manifest.ConflictBlock || kind == manifest.MovedBlock || kind == manifest.AmbiguousBlock:
 		return Decision{Hold, Conflict}
 	case len(absent) == 0 && candidate.HasOtherAttempt:
 		return Decision{Hold, Equal}
+	case len(absent) == 0 && slices.ContainsFunc(candidate.Shares, mayBeVisible):
+		return Decision{Hold, Detached}
 	case len(absent) == 0:
 		return Decision{Action: Skip}
 	case slices.ContainsFunc(absent, isDetached):

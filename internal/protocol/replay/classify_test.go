@@ -57,10 +57,17 @@ func TestClassifyInsert(t *testing.T) {
 		"operations forgotten":     {func(c *classifyCase) { c.Table.OperationsAfter = 3 }, Decision{Hold, Undated}, write},
 		"discarded before":         {func(c *classifyCase) { c.WasDiscarded = func(Share) bool { return true } }, Decision{Hold, Reappeared}, write},
 		"held before":              {func(c *classifyCase) { c.Shares[1].File.HoldReason = Detached }, Decision{Hold, Detached}, write},
-		"duplicate despite doubts": {func(c *classifyCase) { c.Verdict.Kind = manifest.DuplicateBlock; c.addOperation(detach, "a") }, skip, skip},
-		"equal insert":             {func(c *classifyCase) { c.Verdict.Kind, c.HasOtherAttempt = manifest.DuplicateBlock, true }, Decision{Hold, Equal}, Decision{Hold, Equal}},
-		"reused token":             {func(c *classifyCase) { c.Verdict.Kind = manifest.ConflictBlock }, Decision{Hold, Conflict}, Decision{Hold, Conflict}},
-		"moved retry":              {func(c *classifyCase) { c.Verdict.Kind = manifest.MovedBlock }, Decision{Hold, Conflict}, Decision{Hold, Conflict}},
+		"duplicate despite doubts": {func(c *classifyCase) {
+			c.Verdict.Kind, c.Verdict.DetachedPartition = manifest.DuplicateBlock, "a"
+			c.addOperation(detach, "a")
+		}, skip, skip},
+		"visible retry of a detached share": {func(c *classifyCase) {
+			c.Verdict.Kind = manifest.DuplicateBlock
+			c.addOperation(detach, "a")
+		}, Decision{Hold, Detached}, Decision{Hold, Detached}},
+		"equal insert": {func(c *classifyCase) { c.Verdict.Kind, c.HasOtherAttempt = manifest.DuplicateBlock, true }, Decision{Hold, Equal}, Decision{Hold, Equal}},
+		"reused token": {func(c *classifyCase) { c.Verdict.Kind = manifest.ConflictBlock }, Decision{Hold, Conflict}, Decision{Hold, Conflict}},
+		"moved retry":  {func(c *classifyCase) { c.Verdict.Kind = manifest.MovedBlock }, Decision{Hold, Conflict}, Decision{Hold, Conflict}},
 	} {
 		c := &classifyCase{History: History{Table: &manifest.Table{Version: 2}}}
 		c.Block.PartitionCount, c.Block.PartitionSetHash = 2, manifest.HashPartitionSet([]string{"a", "b"})

@@ -34,6 +34,8 @@ type replayer struct {
 	role            reservation.Role
 	// isWithheld, if not nil, can leave out an insert that the group lacks.
 	isWithheld func(replay.Batch, shard.Selection) bool
+	// observeSaved, if not nil, gets each insert of a committed batch that has no conflict.
+	observeSaved func(replay.Candidate)
 	// checkSelections, if not nil, can refuse a batch while its ticket is open.
 	checkSelections func(context.Context, *schema.Table, replay.Batch, []shard.Selection) error
 }
@@ -188,6 +190,8 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 			}
 		case outcome.Err != nil && !errors.Is(outcome.Err, shard.ErrDetached):
 			return outcome.Err
+		case r.observeSaved != nil:
+			r.observeSaved(batch.GetSavedCandidate(index, outcome.DetachedPartition))
 		}
 	}
 	if equalIndexes == nil {

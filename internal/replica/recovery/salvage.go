@@ -191,8 +191,7 @@ func (p *salvagePass) offerFiles(ctx context.Context, files []*replay.File, isAp
 		return nil, err
 	}
 	reasons := map[*replay.File]replay.Reason{}
-	p.isWithheld = func(batch replay.Batch, selection shard.Selection) bool {
-		candidate := batch.GetSelectedCandidate(selection)
+	holdFiles := func(candidate replay.Candidate) (isHeld bool) {
 		candidate.IsApproved = isApproved
 		decision := replay.ClassifyInsert(candidate, p.history)
 		for _, share := range candidate.Shares {
@@ -202,6 +201,10 @@ func (p *salvagePass) offerFiles(ctx context.Context, files []*replay.File, isAp
 		}
 		return decision.Action == replay.Hold
 	}
+	p.isWithheld = func(batch replay.Batch, selection shard.Selection) bool {
+		return holdFiles(batch.GetSelectedCandidate(selection))
+	}
+	p.observeSaved = func(candidate replay.Candidate) { holdFiles(candidate) }
 	replay.SortByEvidence(files)
 	conflicting, err := p.replayFiles(ctx, files)
 	for _, file := range conflicting {

@@ -65,6 +65,8 @@ type InsertRequest struct {
 type Outcome struct {
 	Duplicate bool
 	Err       error
+	// DetachedPartition is set with ErrDetached.
+	DetachedPartition string
 }
 
 // The errors of a block that a commit has answered.
@@ -116,7 +118,7 @@ func getOutcome(result insertion.Result) Outcome {
 		return Outcome{Err: errcode.New(errcode.TooManySimultaneousQueries, "a concurrent insert uses the same deduplication token")}
 	case result.DetachedPartition != "":
 		return Outcome{Err: errcode.New(errcode.BadArguments, "%w: run ATTACH PARTITION ID '%s', or use a new insert_deduplication_token to store them again",
-			ErrDetached, result.DetachedPartition)}
+			ErrDetached, result.DetachedPartition), DetachedPartition: result.DetachedPartition}
 	}
 	return Outcome{Duplicate: result.Kind == insertion.Duplicate}
 }
