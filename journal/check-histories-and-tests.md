@@ -88,3 +88,18 @@ Four rows keep a remainder. Only the first has a test; the others are known from
 
 Those of LOSS-55, WRONG-81 and WRONG-98 were in no page of the manual, and were added to the [known limits](../docs/guarantees.md#known-limits).
 Since then, [a listing](forced-restore-decisions.md#two-attempts-of-9e569eb-in-merged-parts) has closed LOSS-55, and [a hold](fallback-token-origin.md#attempts-that-76083bc-has-saved) has narrowed WRONG-98.
+
+## Histories of d61cb6f1
+
+A tester who wrote none of the change ran these with new seeds. None found a violation, and no seed was repeated or replaced. The machine was overloaded, so they say nothing about speed.
+
+| Run, seed | Inserts attempted | Saved, of which duplicates | Successful reads | Faults |
+| --- | --- | --- | --- | --- |
+| Unmodified external checker, 270201, 2 shards, `auto` | 13,490 | 11,631, 1,920 | 10,013 | 26 |
+| The same, 270202, 2 shards, `manual` | 12,716 | 10,127, 1,565 | 8,909 | 39 |
+| The same, 270203, 3 shards, `auto` | 11,625 | 9,834, 1,592 | 7,475 | 33 |
+| `test/history`, 270204, 3 minutes | 38,001 | 26,115, 1,965 | 2,745 | 70 |
+| Rolling upgrade, 270205, 45 s | 21,086 | 18,190, 1,171 | 1,642 | 41, and 18 upgrades |
+
+Five drills verified every row: a wipe and a rollback in both modes, and one with 12 shards. The scripts of F15 to F19 passed.
+One wipe of seed 270201 was not injected, because etcd was down. [One later change](failed-schedules.md#seed-2704186724-a-visible-retry-replaced-a-detached-insert) of salvage is not in this build.

@@ -38,11 +38,22 @@ The sessions and the change of stale reads were not measured apart.
 | | 76083bc | With the changes |
 | --- | --- | --- |
 | Result | Timeout, passed, timeout | Passed 3 times, with every row verified |
-| Writes resume in the slowest shard, s | Never, 35.6, never | 15.0, 26.6, 9.5 |
+| Writes resume in the slowest shard, s | No result, 35.6, no result | 15.0, 26.6, 9.5 |
 | Inserts refused with code 242 | 5,631, 1,764, 3,045 | 647, 906, 321 |
 | CPU-seconds of the whole run | 5,485, 2,899, 4,263 | 2,411, 2,488, 1,786 |
 
 The machine is saturated for the whole run with either build, mostly by the idle cost of 999 processes, so these times say little about separate machines.
+
+With the later changes to [the load on etcd](etcd-overload.md) and [the fan-outs](fan-out.md), as eaa4ba4, in a second series of the same kind:
+
+| | 76083bc | eaa4ba4 |
+| --- | --- | --- |
+| Result | Timeout, passed, timeout | Passed 3 times, with every row verified |
+| Writes resume in the slowest shard, s | No result, 21.5, no result | 9.9, 9.7, 8.2 |
+| Inserts refused with code 242 | 3,702, 719, 3,360 | 259, 237, 226 |
+| CPU-seconds of the whole run | 4,966, 2,319, 4,595 | 2,042, 1,918, 1,748 |
+
+The target of 10 s is for 120 separate machines with TLS. That run, a rollback and a cold start at this size have not been made.
 
 ## Rejected
 
