@@ -19,6 +19,8 @@ their time. [Performance](../docs/performance.md) has the current ones, and [the
 | Checks and reviews | [Fault and crash tests](fault-tests.md), [the history check](history-check.md), [directed checks of recovery](directed-recovery-checks.md), [contracts with dependencies](dependency-contracts.md), [the design review](design-review.md), [the first upgrade](first-upgrade.md), [cases that no server rule fixes](unfixable-cases.md), [copies and upgrades](check-copies-and-upgrades.md), [identity and tables](check-identity-and-tables.md), [recovery](check-recovery.md), [analytical SQL](check-analytical-sql.md), [histories and changed tests](check-histories-and-tests.md) |
 | Measuring | [The baseline](baseline.md), [the load generator](load-generator.md), [the drill as an ordinary client](ordinary-clients.md), [the ingest benchmark](benchmark-method.md) |
 
+[Open work](open-work.md) lists the targets that are missed or not started.
+
 [`unreleased/`](unreleased) has the entries of commit 4651145. Its kernels, merge, multiplexed calls and analytical SQL are in the product. Its placement, spilling and scheduler are not.
 
 ## Bugs

@@ -1,6 +1,7 @@
 # Failed schedules after the change of the recovery rules
 
-Two of 100,000 new schedules failed. In both, the simulated operator did not follow the manual. The trace of one also showed a defect of the product, which no schedule had reached.
+Two of 100,000 new schedules failed, and then two of 200,000 from seed 2704000000. In three, the simulated operator did not follow the manual, and the trace of one of those
+also showed a defect of the product. The fourth was a regression in salvage. After the fixes, 200,000 new schedules from seed 2705000000 passed on 425d6fde.
 
 ## Seed 2702026043: `--keep-history` kept the other history
 
