@@ -58,7 +58,12 @@ func passWindowWithoutSource(t *testing.T) (*clustertest.Cluster, string) {
 		if _, err := node.Execute(t, client.Request{Query: insertSelect}); !client.IsRetryable(err) {
 			t.Fatalf("error %v, expected a retryable one", err)
 		}
-		if node.MustExecuteWithRetries(t, client.Request{Query: otherInsert}).Duplicate {
+		result, err := node.ExecuteWithRetries(t, client.Request{Query: otherInsert})
+		// A transfer to the preferred leader can fall into the window. The shard then refuses a repeat at its end.
+		if errcode.Is(err, errcode.IncorrectData) && strings.Contains(err.Error(), "unknown whether their deduplication window has ended") {
+			result, err = node.ExecuteWithRetries(t, client.Request{Query: otherInsert, Token: "other"})
+		}
+		if require.NoError(t, err); result.Duplicate {
 			return errors.New("the insert is a duplicate")
 		}
 		return nil
