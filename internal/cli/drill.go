@@ -122,7 +122,7 @@ func registerSeedFlags(set *pflag.FlagSet, options *drill.Options) {
 }
 
 func registerLoadFlags(set *pflag.FlagSet, options *drill.Options) {
-	set.StringVar((*string)(&options.Loss), "loss", string(options.Loss), "wipe, rollback or erase (local drill only), external (by the operator) or none")
+	set.StringVar((*string)(&options.Loss), "loss", string(options.Loss), "wipe; rollback, erase or cold-start (local drill only); external (by the operator) or none")
 	set.StringVar((*string)(&options.Routing), "routing", string(options.Routing),
 		"balanced: to the node with the fewest outstanding inserts; sticky: a connection stays on one node; shard: with insert_shard_id")
 	set.IntVar(&options.LiveRowsPerSecond, "live-rate", options.LiveRowsPerSecond, "live rows per second for each shard")

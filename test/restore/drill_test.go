@@ -153,6 +153,7 @@ func TestLocalDrillPasses(t *testing.T) {
 	t.Parallel()
 	for name, flags := range map[string][]string{
 		"manual rollback": {"--loss=rollback", "--coordinators=1"},
+		"cold start":      {"--loss=cold-start", "--restore=auto", "--coordinators=1"},
 		"automatic wipe":  {"--restore=auto", "--coordinators=1", "--fault=kill-leader", "--fault-duration=200ms"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -30,6 +30,9 @@ func (l *load) runRecovery(ctx context.Context) error {
 	})
 	switch {
 	case options.Loss == LossNone:
+	case options.Loss == LossColdStart:
+		l.reporter.addEvent(EventRestore, "starting every process; the clock starts")
+		group.Go(func() error { return l.target.Processes.LaunchAll(groupContext) })
 	case options.ManualRestore:
 		l.reporter.addEvent(EventRestore, "SYSTEM RESTORE REPLICA on all replicas at once; the clock starts")
 	default:
@@ -163,6 +166,9 @@ func (s *shardLoad) runRecovery(ctx context.Context, counters *recoveryCounters,
 // restore sends the restore command to all replicas at once, if the cluster needs one.
 func (s *shardLoad) restore(ctx context.Context) error {
 	options := s.load.options
+	if options.Loss == LossColdStart {
+		return nil // runRecovery starts every process.
+	}
 	if !options.ManualRestore {
 		return s.restartStoppedNode(ctx)
 	}

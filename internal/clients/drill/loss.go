@@ -90,6 +90,9 @@ func (l *load) damageDuringMerge(ctx context.Context) error {
 	case LossErase:
 		l.reporter.addEvent(EventLoss, "stopping the coordinators and erasing their disks")
 		err = l.target.Processes.EraseCoordinators(ctx)
+	case LossColdStart:
+		l.reporter.addEvent(EventLoss, "killing every process and erasing the coordinators' disks")
+		err = l.target.Processes.KillAllAndEraseCoordinators()
 	case LossExternal, LossNone:
 		l.reporter.addEvent(EventLoss, "the operator's outage starts")
 	}

@@ -20,13 +20,14 @@ import (
 // Loss is the way in which the registry is damaged.
 type Loss string
 
-// The kinds of loss. LossRollback and LossErase need control of the processes.
+// The kinds of loss. LossRollback, LossErase and LossColdStart need control of the processes.
 const (
-	LossWipe     Loss = "wipe"     // A prefix delete of the table's keys.
-	LossRollback Loss = "rollback" // A restore of an old etcd snapshot.
-	LossErase    Loss = "erase"    // New, empty coordinator disks.
-	LossExternal Loss = "external" // Whatever the operator does during the outage.
-	LossNone     Loss = "none"     // No damage: the drill measures only the drain.
+	LossWipe      Loss = "wipe"       // A prefix delete of the table's keys.
+	LossRollback  Loss = "rollback"   // A restore of an old etcd snapshot.
+	LossErase     Loss = "erase"      // New, empty coordinator disks.
+	LossColdStart Loss = "cold-start" // LossErase, and every node restarts too.
+	LossExternal  Loss = "external"   // Whatever the operator does during the outage.
+	LossNone      Loss = "none"       // No damage: the drill measures only the drain.
 )
 
 // Fault is a process failure in shard 1 or the etcd ensemble.
@@ -143,10 +144,12 @@ func (o Options) validate(shardCount int, controlsProcesses bool) error {
 		return fmt.Errorf("an insert must not have more than %d rows", workload.MaxBatchRows)
 	case min(o.SeedParts, o.LiveRowsPerSecond, o.LagRows, o.BacklogRows) < 0 || min(o.QueriesPerSecond, o.RetryFraction) < 0:
 		return errors.New("counts, rates and the retry fraction must not be negative")
-	case !slices.Contains([]Loss{LossWipe, LossRollback, LossErase, LossExternal, LossNone}, o.Loss):
-		return fmt.Errorf("loss %q is not wipe, rollback, erase, external or none", o.Loss)
-	case !controlsProcesses && (o.Loss == LossRollback || o.Loss == LossErase || o.Fault != ""):
-		return errors.New("a rollback, an erase and faults need a local cluster; cause them yourself with loss external")
+	case !slices.Contains([]Loss{LossWipe, LossRollback, LossErase, LossColdStart, LossExternal, LossNone}, o.Loss):
+		return fmt.Errorf("loss %q is not wipe, rollback, erase, cold-start, external or none", o.Loss)
+	case !controlsProcesses && (o.Loss == LossRollback || o.Loss == LossErase || o.Loss == LossColdStart || o.Fault != ""):
+		return errors.New("a rollback, an erase, a cold start and faults need a local cluster; cause them yourself with loss external")
+	case o.Loss == LossColdStart && (o.ManualRestore || o.Fault == AbsentHolder):
+		return fmt.Errorf("loss %s needs the restore mode auto, and excludes the fault %s", o.Loss, AbsentHolder)
 	case o.Fault != "" && !slices.Contains(Faults, o.Fault):
 		return fmt.Errorf("fault %q is not one of %v", o.Fault, Faults)
 	case o.Fault == AbsentHolder && (o.Loss == LossNone || o.Loss == LossExternal):

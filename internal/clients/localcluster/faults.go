@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -12,6 +13,27 @@ import (
 // KillAll kills every process and keeps the ports reserved, so that StartAll can follow.
 func (c *Cluster) KillAll() {
 	killProcesses(append(c.listNodeProcesses(), c.listCoordinatorProcesses()...))
+}
+
+// KillAllAndEraseCoordinators kills every process, and deletes the coordinators' directories.
+func (c *Cluster) KillAllAndEraseCoordinators() error {
+	c.KillAll()
+	for _, member := range c.Coordinators {
+		if err := member.Erase(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// LaunchAll starts every process that is not running. Unlike StartAll, it waits for none to be ready.
+func (c *Cluster) LaunchAll(ctx context.Context) error {
+	for _, process := range append(c.listCoordinatorProcesses(), c.listNodeProcesses()...) {
+		if err := cmp.Or(ctx.Err(), process.Launch()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // KillCoordinators kills every coordinator.
