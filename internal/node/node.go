@@ -34,6 +34,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/layout"
 	"lodestone.example/lodestone.git/internal/statements/catalog"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
+	"lodestone.example/lodestone.git/internal/statements/view"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -208,7 +209,7 @@ func (n *node) assembleServices() error {
 		}
 	})
 	tables, err := catalog.Open(catalog.Config{Topology: nodes, NodeName: n.Name, Directory: n.DataDirectory,
-		PeerClient: n.peerClient, PeerServer: n.peerServer, Host: n.host, Shards: shards, Logger: n.Logger,
+		PeerClient: n.peerClient, PeerServer: n.peerServer, Host: n.host, Shards: shards, Logger: n.Logger, DescribeQuery: view.Describe,
 		Registry: n.host.GetRegistry(), FormatVersion: n.host.GetFormatVersion, ManualRestore: cluster.Restore == config.RestoreManual})
 	if err != nil {
 		return err

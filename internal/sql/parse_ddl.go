@@ -14,9 +14,11 @@ func (p *parser) parseCreate() Statement {
 		return p.parseCreateDatabase()
 	case p.accept("TABLE"):
 		return p.parseCreateTable()
+	case p.accept("MATERIALIZED VIEW"):
+		return p.parseCreateView()
 	}
-	p.refuse("CREATE ", "OR REPLACE", "MATERIALIZED VIEW", "VIEW", "TEMPORARY TABLE", "DICTIONARY", "USER", "ROLE", "INDEX", "FUNCTION")
-	p.failExpected("DATABASE or TABLE")
+	p.refuse("CREATE ", "OR REPLACE", "VIEW", "TEMPORARY TABLE", "DICTIONARY", "USER", "ROLE", "INDEX", "FUNCTION")
+	p.failExpected("DATABASE, TABLE or MATERIALIZED VIEW")
 	return &CreateTable{}
 }
 
@@ -171,10 +173,11 @@ func (p *parser) parseDrop() Statement {
 	if p.accept("DATABASE") {
 		return &DropDatabase{IfExists: p.accept("IF EXISTS"), Name: p.parseDatabaseName()}
 	}
-	if !p.accept("TABLE") {
+	kind := acceptAny(p, "TABLE", "VIEW")
+	if kind == "" {
 		p.refuseKeywords("DROP ")
 	}
-	statement := &DropTable{IfExists: p.accept("IF EXISTS")}
+	statement := &DropTable{IsView: kind == "VIEW", IfExists: p.accept("IF EXISTS")}
 	p.refuse("DROP TABLE ", "IF EMPTY")
 	statement.Tables = parseList(p, p.parseTableName)
 	return statement

@@ -72,12 +72,12 @@ func (p *parser) acceptKeywordBeforeName(keyword string) bool {
 	return (next.isName() || next.is("{")) && p.accept(keyword)
 }
 
-// parseObjectName parses DATABASE name, or [TABLE] name.
+// parseObjectName parses DATABASE name, or [TABLE | VIEW] name.
 func (p *parser) parseObjectName() TableName {
 	if p.acceptKeywordBeforeName("DATABASE") {
 		return TableName{Database: p.parseDatabaseName()}
 	}
-	p.acceptKeywordBeforeName("TABLE")
+	_ = p.acceptKeywordBeforeName("TABLE") || p.acceptKeywordBeforeName("VIEW")
 	return p.parseTableName()
 }
 

@@ -268,7 +268,9 @@ var errorCases = []struct {
 	{"ALTER TABLE t ON CLUSTER main DELETE WHERE a = 1", errcode.NotImplemented, "a mutation (ALTER TABLE ... DELETE)"},
 	{"ALTER TABLE t MODIFY COLUMN a UInt8", errcode.NotImplemented, "ALTER TABLE ... MODIFY COLUMN"},
 	{"BACKUP TABLE t TO Disk('a', 'b')", errcode.NotImplemented, "BACKUP"},
-	{"CREATE MATERIALIZED VIEW v AS SELECT 1", errcode.NotImplemented, "CREATE MATERIALIZED VIEW"},
+	{"CREATE MATERIALIZED VIEW v AS SELECT 1", errcode.SyntaxError, "TO or ENGINE"},
+	{"CREATE MATERIALIZED VIEW v TO t ENGINE = MergeTree AS SELECT 1", errcode.SyntaxError, "a view with TO"},
+	{"CREATE MATERIALIZED VIEW v REFRESH EVERY 1 HOUR TO t AS SELECT 1", errcode.NotImplemented, "REFRESH"},
 	{"CREATE TABLE t (a UInt8, INDEX i a TYPE minmax)", errcode.NotImplemented, "INDEX"},
 	{"SYSTEM FLUSH LOGS", errcode.NotImplemented, "SYSTEM FLUSH LOGS"},
 }

@@ -46,10 +46,11 @@ type CreateTable struct {
 	Comment       string
 }
 
-// DropTable is DROP TABLE.
+// DropTable is DROP TABLE or DROP VIEW.
 type DropTable struct {
 	Options
 	Tables   []TableName
+	IsView   bool
 	IfExists bool
 }
 

@@ -75,6 +75,7 @@ const (
 	AccessDenied                     Code = 497
 	AuthenticationFailed             Code = 516
 	ClusterDoesntExist               Code = 701
+	HaveDependentObjects             Code = 630
 	DeduplicationIsNotPossible       Code = 764
 	KeeperException                  Code = 999
 	StdException                     Code = 1001
@@ -152,6 +153,7 @@ var descriptions = map[Code]struct {
 	AccessDenied:                     {"ACCESS_DENIED", http.StatusForbidden},
 	AuthenticationFailed:             {"AUTHENTICATION_FAILED", http.StatusForbidden},
 	ClusterDoesntExist:               {"CLUSTER_DOESNT_EXIST", http.StatusBadRequest},
+	HaveDependentObjects:             {"HAVE_DEPENDENT_OBJECTS", http.StatusBadRequest},
 	DeduplicationIsNotPossible:       {"DEDUPLICATION_IS_NOT_POSSIBLE", http.StatusBadRequest},
 	KeeperException:                  {"KEEPER_EXCEPTION", http.StatusServiceUnavailable},
 	StdException:                     {"STD_EXCEPTION", http.StatusInternalServerError},

@@ -79,6 +79,8 @@ type Table struct {
 	// RequiresTargetScope is set for a Distributed table from cluster format version 4. A read or a removal that names its
 	// target must then say whether it means one shard or all.
 	RequiresTargetScope bool `json:"requires_target_scope,omitempty"`
+	// View is set for a materialized view, which has no shards. Columns is then the result of its query.
+	View *View `json:"view,omitempty"`
 }
 
 // GetQualifiedName returns "database.table" without quotes, for messages and metrics.

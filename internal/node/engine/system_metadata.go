@@ -93,6 +93,7 @@ func (e *Engine) defineTables() *query.VirtualTable {
 		uint32Column("shard_count", func(t row) int { return t.ShardCount }),
 		stringColumn("create_table_query", func(t row) string { return ddl.FormatCreateTable(t, true) }),
 		stringColumn("engine_full", func(t row) string { return ddl.FormatEngine(t, " ") }),
+		stringColumn("as_select", func(t row) string { return cmp.Or(t.View, &schema.View{}).Query }),
 		stringColumn("partition_key", func(t row) string { return ddl.FormatKey(t.PartitionBy) }),
 		stringColumn("sorting_key", func(t row) string { return strings.Join(ddl.ListSortKey(t), ", ") }),
 		stringColumn("primary_key", ddl.FormatPrimaryKey),

@@ -73,6 +73,7 @@ type Config struct {
 	Shards        Groups
 	Registry      Registry
 	FormatVersion clusterformat.Source
+	DescribeQuery ddl.QueryDescriber
 	Logger        *slog.Logger // Nil means slog.Default.
 	// ManualRestore leaves the repair of a damaged witness to Restore.
 	ManualRestore bool

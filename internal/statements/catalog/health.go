@@ -79,7 +79,7 @@ func (c *Catalog) CheckHealth(ctx context.Context) Health {
 		if table.IsTTLSuspended && table.Definition.TTL != "" {
 			health.SuspendedTables = append(health.SuspendedTables, table.Definition.GetQualifiedName())
 		}
-		if table.Target == nil {
+		if table.IsStored() {
 			health.addStoredExpressions(table.Definition)
 		}
 	}

@@ -195,7 +195,7 @@ func (s *State) recordDrop(name sql.TableName) {
 		s.lastDrop.shardCount, s.lastDrop.targetUUID = target.ShardCount, target.UUID
 		return
 	}
-	for drop := s.lastDrop.previous; drop != nil; drop = drop.previous { // The drop of the target can be pending too.
+	for drop := s.lastDrop.previous; drop != nil && s.tables[name].Target != nil; drop = drop.previous { // The drop of the target can be pending too.
 		if drop.name == *s.tables[name].Target {
 			s.lastDrop.shardCount = max(s.lastDrop.shardCount, drop.shardCount)
 		}

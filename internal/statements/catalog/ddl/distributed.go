@@ -34,7 +34,7 @@ func (p *planner) createDistributedTable(name sql.TableName, statement *sql.Crea
 	}
 	targetName := Qualify(sql.TableName{Database: names[1], Name: names[2]}, name.Database)
 	target := p.state.FindTable(targetName)
-	if name == targetName || target != nil && target.Target != nil {
+	if name == targetName || target != nil && !target.IsStored() {
 		return errcode.New(errcode.BadArguments, "the target %s of a Distributed table must be a stored table", targetName)
 	}
 	if source != nil && GetName(source) != targetName {

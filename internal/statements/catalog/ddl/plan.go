@@ -24,6 +24,7 @@ type Request struct {
 	UUID          string // Random. It identifies the table that the statement creates.
 	ShardCount    int    // Of the cluster.
 	FormatVersion clusterformat.Source
+	DescribeQuery QueryDescriber
 }
 
 // Entry is a planned catalog entry.
@@ -61,6 +62,8 @@ func Plan(state *State, request Request) (Entry, error) {
 		err = p.dropDatabase(statement)
 	case *sql.CreateTable:
 		err = p.createTable(statement)
+	case *sql.CreateView:
+		err = p.createView(statement)
 	case *sql.DropTable:
 		err = p.dropTables(statement)
 	case *sql.AlterTable:
@@ -116,6 +119,9 @@ func (p *planner) dropDatabase(statement *sql.DropDatabase) error {
 			p.dropTable(table)
 		}
 	}
+	if err := p.finishViewDrops(); err != nil {
+		return err
+	}
 	p.fenceTargets()
 	return nil
 }
@@ -130,11 +136,17 @@ func ignoreIf(condition bool, err error) error {
 func (p *planner) dropTables(statement *sql.DropTable) error {
 	for _, name := range statement.Tables {
 		table, err := p.state.GetTable(Qualify(name, p.Database))
-		if err == nil {
+		switch {
+		case err == nil && statement.IsView && table.Definition.View == nil:
+			return errcode.New(errcode.BadArguments, "%s is not a view; use DROP TABLE", GetName(table.Definition))
+		case err == nil:
 			p.dropTable(table)
-		} else if !statement.IfExists {
+		case !statement.IfExists:
 			return err
 		}
+	}
+	if err := p.finishViewDrops(); err != nil {
+		return err
 	}
 	p.fenceTargets()
 	for _, name := range statement.Tables {
@@ -161,6 +173,9 @@ func (p *planner) awaitDrops(name sql.TableName) {
 // sees the tombstone, so a table can be dropped even if one of its groups cannot make progress.
 func (p *planner) dropTable(table *Table) {
 	definition := table.Definition
+	if slices.Contains(p.change.DroppedTables, definition.UUID) {
+		return
+	}
 	p.change.DroppedTables = append(p.change.DroppedTables, definition.UUID)
 	p.describeEffect("DROP TABLE %s", GetName(definition))
 	p.entry.ShardCount = max(p.entry.ShardCount, definition.ShardCount)
@@ -179,25 +194,31 @@ func (p *planner) fenceTargets() {
 	}
 }
 
-func (p *planner) createTable(statement *sql.CreateTable) error {
-	name := Qualify(statement.Table, p.Database)
+// checkNewName reports whether a CREATE statement has to create the qualified name.
+func (p *planner) checkNewName(name sql.TableName, ifNotExists bool) (isNew bool, err error) {
 	if name.Database == SystemDatabase {
-		return errcode.New(errcode.BadArguments, "tables cannot be created in the database %s", SystemDatabase)
+		return false, errcode.New(errcode.BadArguments, "tables cannot be created in the database %s", SystemDatabase)
 	}
 	if err := p.state.CheckDatabase(name.Database); err != nil {
-		return err
+		return false, err
 	}
 	existing := p.state.FindTable(name)
-	if existing == nil || existing.Target != nil || len(existing.UnstartedShards) > 0 {
+	if existing == nil || !existing.IsStored() || len(existing.UnstartedShards) > 0 {
 		p.awaitDrops(name)
 	}
 	if existing != nil {
 		if len(existing.UnstartedShards) > 0 {
 			p.awaitTable(existing)
 		}
-		return ignoreIf(statement.IfNotExists, errcode.New(errcode.TableAlreadyExists, "Table %s already exists", name))
+		return false, ignoreIf(ifNotExists, errcode.New(errcode.TableAlreadyExists, "Table %s already exists", name))
 	}
-	if err := validateName("table", name.Name); err != nil {
+	err = validateName("table", name.Name)
+	return err == nil, err
+}
+
+func (p *planner) createTable(statement *sql.CreateTable) error {
+	name := Qualify(statement.Table, p.Database)
+	if isNew, err := p.checkNewName(name, statement.IfNotExists); !isNew {
 		return err
 	}
 	var source *schema.Table
@@ -272,7 +293,7 @@ var partitionOperations = map[sql.AlterKind]manifest.Operation{
 func (p *planner) alterTable(statement *sql.AlterTable) error {
 	name := Qualify(statement.Table, p.Database)
 	stored, err := p.state.Resolve(name)
-	if err != nil {
+	if err := cmp.Or(p.refuseViewChange("ALTER", name), err); err != nil {
 		return err
 	}
 	table := p.editTable(stored.UUID)
@@ -316,7 +337,7 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 			return err
 		}
 	}
-	return cmp.Or(validateTable(&definition, stored), p.requireKnownFunctions(&definition))
+	return cmp.Or(validateTable(&definition, stored), p.requireKnownFunctions(&definition), p.checkDependentViews(&definition))
 }
 
 func (p *planner) describeCommand(altered *schema.Table, command sql.AlterCommand) {
@@ -344,6 +365,9 @@ func GetPartitionID(table *schema.Table, partition sql.Partition) (string, error
 
 func (p *planner) truncate(statement *sql.Truncate) error {
 	name := Qualify(statement.Table, p.Database)
+	if err := p.refuseViewChange("TRUNCATE", name); err != nil {
+		return err
+	}
 	stored, err := p.state.Resolve(name)
 	if err != nil {
 		p.awaitDrops(name)

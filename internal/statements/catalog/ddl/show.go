@@ -58,11 +58,17 @@ func FormatCreateTable(table *schema.Table, oneLine bool) string {
 	if oneLine {
 		separator, columns = " ", "("+strings.Join(definitions, ", ")+")"
 	}
-	lines := []string{"CREATE TABLE " + GetName(table).String()}
-	if definitions != nil {
-		lines = append(lines, columns)
+	var lines []string
+	switch name, view := GetName(table).String(), table.View; {
+	case view != nil && view.OwnsTarget:
+		lines = []string{"CREATE MATERIALIZED VIEW " + name, columns, view.TargetClause, "AS " + view.Query}
+	case view != nil:
+		lines = []string{"CREATE MATERIALIZED VIEW " + name + " " + view.TargetClause, columns, "AS " + view.Query}
+	case definitions == nil:
+		lines = []string{"CREATE TABLE " + name, "ENGINE = " + FormatEngine(table, separator)}
+	default:
+		lines = []string{"CREATE TABLE " + name, columns, "ENGINE = " + FormatEngine(table, separator)}
 	}
-	lines = append(lines, "ENGINE = "+FormatEngine(table, separator))
 	if table.Comment != "" {
 		lines = append(lines, "COMMENT "+sql.QuoteString(table.Comment))
 	}

@@ -29,7 +29,7 @@ type Database struct {
 	Comment string `json:"comment,omitempty"`
 }
 
-// Table is a stored table or a Distributed table.
+// Table is a stored table, a Distributed table or a view.
 type Table struct {
 	// Definition is the newest version. A Distributed table has only an identity, an Engine and a Comment,
 	// and the names and types of its declared columns until its target is created.
@@ -56,6 +56,9 @@ type Table struct {
 	// PassedFenceVersion is a version whose fence all shards have passed, or 0. See window.IsFenceInWindow.
 	PassedFenceVersion uint64 `json:"passed_fence_version,omitempty"`
 }
+
+// IsStored reports whether the table has rows of its own.
+func (t *Table) IsStored() bool { return t.Target == nil && t.Definition.View == nil }
 
 // HasGroup reports whether the table stores rows in shard.
 func (t *Table) HasGroup(shard int) bool { return shard <= t.Definition.ShardCount }
@@ -133,18 +136,20 @@ func (s *State) FindTable(name sql.TableName) *Table { return s.tables[name] }
 // FindTableByUUID returns the table with the given UUID, or nil.
 func (s *State) FindTableByUUID(uuid string) *Table { return s.tablesByUUID[uuid] }
 
-// ListTables returns the stored and the Distributed tables, ordered by database and name.
+// ListTables returns the tables of all kinds, ordered by database and name.
 func (s *State) ListTables() []*Table {
-	return slices.SortedFunc(maps.Values(s.tables), func(a, b *Table) int {
-		return cmp.Or(strings.Compare(a.Definition.Database, b.Definition.Database), strings.Compare(a.Definition.Name, b.Definition.Name))
-	})
+	return slices.SortedFunc(maps.Values(s.tables), func(a, b *Table) int { return compareNames(a.Definition, b.Definition) })
+}
+
+func compareNames(a, b *schema.Table) int {
+	return cmp.Or(strings.Compare(a.Database, b.Database), strings.Compare(a.Name, b.Name))
 }
 
 // ListStoredTables returns the definitions of the stored tables, ordered by database and name.
 func (s *State) ListStoredTables() []*schema.Table {
 	var definitions []*schema.Table
 	for _, table := range s.ListTables() {
-		if table.Target == nil {
+		if table.IsStored() {
 			definitions = append(definitions, table.Definition)
 		}
 	}
@@ -193,10 +198,13 @@ func (s *State) Resolve(name sql.TableName) (*schema.Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	if table.Target == nil {
+	if table.IsStored() {
 		return table.Definition, nil
 	}
-	if target := s.tables[*table.Target]; target != nil && target.Target == nil {
+	if table.Definition.View != nil {
+		return s.resolveView(table.Definition)
+	}
+	if target := s.tables[*table.Target]; target != nil && target.IsStored() {
 		return target.Definition, nil
 	}
 	return nil, errcode.New(errcode.UnknownTable, "Table %s, the target of the Distributed table %s, does not exist as a stored table",
