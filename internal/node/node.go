@@ -34,6 +34,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/layout"
 	"lodestone.example/lodestone.git/internal/statements/catalog"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/view"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -236,9 +237,14 @@ func (n *node) assembleServices() error {
 		watcher.Go(func() { inserts.WatchFences(ctx) })
 		n.addCleanup(func() { cancel(); watcher.Wait() })
 	}
+	queryDisk, err := operator.OpenDisk(filepath.Join(n.DataDirectory, "tmp", "query"), n.host.GetDiskBudget().GetSpareBytes)
+	if err != nil {
+		return err
+	}
+	n.host.GetDiskBudget().SetSpaceReclaimer(queryDisk.ReclaimSpace)
 	statements := engine.New(engine.Config{Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Ingest: inserts,
-		Logger: n.Logger, GetCurrentTopology: n.currentTopology.Load, QueryMemoryLimitBytes: budget.queryBytes})
+		Logger: n.Logger, GetCurrentTopology: n.currentTopology.Load, QueryMemoryLimitBytes: budget.queryBytes, QueryDisk: queryDisk})
 	var monitor coordinator.Monitor
 	n.admin = admin.New(admin.Config{Topology: nodes, NodeName: n.Name, RestoreMode: cluster.Restore, Authenticator: n.authenticator,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Logger: n.Logger,

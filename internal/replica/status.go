@@ -15,6 +15,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/diskbudget"
 	"lodestone.example/lodestone.git/internal/replica/etcdstore"
 	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/replica/recovery"
@@ -267,6 +268,9 @@ func (h *Host) ListDetachedParts(tableUUID string) []DetachedPart {
 func (h *Host) GetDiskUsage() (vfs.DiskUsage, error) {
 	return h.config.FS.GetDiskUsage(h.config.DataDirectory)
 }
+
+// GetDiskBudget returns the budget of the data directory.
+func (h *Host) GetDiskBudget() *diskbudget.Budget { return h.budget }
 
 // IsDiskStalled reports whether a write to the journal is taking seconds. It takes no lock.
 func (h *Host) IsDiskStalled() bool { return h.journal.IsStalled() }

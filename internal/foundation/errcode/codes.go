@@ -52,6 +52,7 @@ const (
 	NoReplicaHasPart                 Code = 234
 	MemoryLimitExceeded              Code = 241
 	TableIsReadOnly                  Code = 242
+	NotEnoughSpace                   Code = 243
 	CorruptedData                    Code = 246
 	TooManyParts                     Code = 252
 	UnionAllResultStructuresMismatch Code = 258
@@ -130,6 +131,7 @@ var descriptions = map[Code]struct {
 	NoReplicaHasPart:                 {"NO_REPLICA_HAS_PART", http.StatusServiceUnavailable},
 	MemoryLimitExceeded:              {"MEMORY_LIMIT_EXCEEDED", http.StatusServiceUnavailable},
 	TableIsReadOnly:                  {"TABLE_IS_READ_ONLY", http.StatusServiceUnavailable},
+	NotEnoughSpace:                   {"NOT_ENOUGH_SPACE", http.StatusInternalServerError},
 	CorruptedData:                    {"CORRUPTED_DATA", http.StatusInternalServerError},
 	TooManyParts:                     {"TOO_MANY_PARTS", http.StatusServiceUnavailable},
 	UnionAllResultStructuresMismatch: {"UNION_ALL_RESULT_STRUCTURES_MISMATCH", http.StatusBadRequest},

@@ -41,6 +41,8 @@ type Config struct {
 	GetCurrentTopology func() *topology.Topology
 	// QueryMemoryLimitBytes bounds the memory of all queries on this node. 0 means the default of package query.
 	QueryMemoryLimitBytes int64
+	// QueryDisk holds the temporary files of queries. It can be nil.
+	QueryDisk *operator.Disk
 }
 
 // Engine executes statements on one node. It is safe for concurrent use.
@@ -62,7 +64,7 @@ func New(config Config) *Engine {
 	e.executor = query.New(query.Config{
 		Topology: config.Topology, NodeName: config.NodeName, PeerClient: config.PeerClient, PeerServer: config.PeerServer,
 		Tables: tableResolver{e}, OpenSnapshot: config.Host.OpenSnapshot, MemoryLimitBytes: config.QueryMemoryLimitBytes,
-		RunFragment: e.runFragment, FormatVersion: config.Host.GetFormatVersion,
+		Disk: config.QueryDisk, RunFragment: e.runFragment, FormatVersion: config.Host.GetFormatVersion,
 	})
 	killMethod.Handle(config.PeerServer, e.handleKill)
 	maintainMethod.Handle(config.PeerServer, e.handleMaintenance)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -68,6 +69,8 @@ type Budget struct {
 	FetchLimiter *rate.Limiter
 	ScrubLimiter *rate.Limiter
 	stageSlots   chan struct{} // Has an element for each transfer of an insert.
+
+	reclaimSpace atomic.Pointer[func()] // See SetSpaceReclaimer.
 
 	mutex         sync.Mutex
 	reservedBytes uint64
@@ -148,8 +151,7 @@ func (f budgetedFile) Write(data []byte) (int, error) {
 	return f.File.Write(data)
 }
 
-// Reserve claims sizeBytes of free space. The caller must release the reservation.
-func (b *Budget) Reserve(sizeBytes uint64, isInsert bool) (*Reservation, error) {
+func (b *Budget) reserveFreeSpace(sizeBytes uint64, isInsert bool) (*Reservation, error) {
 	usage, err := b.fs.GetDiskUsage(b.directory)
 	if err != nil {
 		return nil, err

@@ -55,6 +55,8 @@ type Function struct {
 	ResultType     *column.Type
 	StateType      *column.Type
 	NewAccumulator func() Accumulator
+	// IsSetSize says that the state is an array, any part of which is a state too, and that the result is the count of its distinct elements.
+	IsSetSize bool
 	// slideFrames, if not nil, replaces the accumulator for window frames that overlap much.
 	slideFrames frameEvaluator
 }

@@ -159,7 +159,7 @@ func filterRows(inner *Function, hasCondition bool) *Function {
 // wrapInput returns a function with the states and results of inner, whose rows pass through the result of wrap.
 func wrapInput(inner *Function, wrap func(Accumulator) Accumulator) *Function {
 	return &Function{
-		ResultType: inner.ResultType, StateType: inner.StateType,
+		ResultType: inner.ResultType, StateType: inner.StateType, IsSetSize: inner.IsSetSize,
 		NewAccumulator: func() Accumulator { return wrap(inner.NewAccumulator()) },
 	}
 }

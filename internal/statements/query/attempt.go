@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/format/nativeblock"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/replica/peer"
@@ -24,7 +25,7 @@ type attempt struct {
 	cancel    context.CancelCauseFunc
 	startTime time.Time
 	memory    *operator.Memory // Released if the attempt fails.
-	local     *fragmentRun     // Nil for another node. This node's result is used without encoding it.
+	local     *fragmentRun     // Nil for another node. This node's states and streamed rows are not encoded.
 	lease     *lease           // Nil unless the statement can read the table again.
 	ownsLease bool             // No pinnedState has lease, so a failure releases it.
 
@@ -36,10 +37,10 @@ type attempt struct {
 
 	// The held result is in one of these.
 	aggregation   *operator.Aggregation
-	blocks        []*column.Block
 	encodedBlocks []encodedBlock
 	heldBytes     int // Of encodedBlocks.
 	hasSlot       bool
+	file          *operator.TemporaryFile // For encodedBlocks. It is closed with memory.
 
 	// err is set when run returns. consumerError is set too if the cause is not the replica.
 	err, consumerError error
@@ -50,6 +51,7 @@ func (t *target) newAttempt(ctx context.Context, c candidate) *attempt {
 	a := &attempt{candidate: c, target: t, startTime: now, lastMessageTime: now, lastProgressTime: now}
 	a.ctx, a.cancel = context.WithCancelCause(ctx)
 	a.memory = operator.NewMemory(t.environment.Memory, "", 0)
+	a.file = a.memory.NewTemporaryFile()
 	if c.nodeName == t.node.Name {
 		a.local = t.newFragmentRun(a.ctx, a.getFragment(), a.memory)
 		for name, data := range t.data {
@@ -104,13 +106,11 @@ func (a *attempt) readLocal(deliveredHashes []uint64) (err error) {
 		if a.target.isStreamed {
 			return a.deliver(block)
 		}
-		if err := a.memory.NewReservation().Reserve(column.MeasureExpanded(block.Vectors...)); err != nil {
-			return err
-		}
-		held := column.NewBlock(fields)
-		held.AppendRange(block, 0, block.RowCount)
-		a.blocks = append(a.blocks, held)
-		return nil
+		return operator.VisitChunks(block, a.target.fragment.BlockBytes, func(chunk *column.Block, sizeBytes int) error {
+			return a.holdBlock(sizeBytes, func() (encodedBlock, error) {
+				return encodedBlock{rowCount: chunk.RowCount, data: nativeblock.Append(nil, fields, chunk, nativeblock.Options{})}, nil
+			})
+		})
 	})
 	return err
 }
@@ -188,36 +188,58 @@ func (a *attempt) reserveLargeResult(extraBytes int) error {
 
 // dropHeldResult releases the result, its memory and its slot.
 func (a *attempt) dropHeldResult() {
-	a.aggregation, a.blocks, a.encodedBlocks = nil, nil, nil
+	a.aggregation, a.encodedBlocks = nil, nil
 	if a.memory.Release(); a.hasSlot {
 		<-a.target.largeResultSlots
 	}
 }
 
 func (a *attempt) receiveBlock(stream *peer.Stream, header blockHeader) error {
+	receive := func() (encodedBlock, error) { return receiveBlock(stream, header, a.recordActivity) }
 	if !a.target.isStreamed {
-		if err := a.reserveLargeResult(header.SizeBytes); err != nil {
+		return a.holdBlock(header.SizeBytes, receive)
+	}
+	// The reservation passes from the encoded block to the decoded one.
+	return a.memory.RunReserved(header.SizeBytes, func() error {
+		encoded, err := receive()
+		if err != nil {
 			return err
 		}
+		_, block, err := encoded.decode()
+		if err != nil {
+			return err
+		}
+		return a.deliver(block)
+	})
+}
+
+// holdBlock adds the result of load, of about sizeBytes, to the held result. It goes to disk if the memory has no room for
+// a result of this size in each slot.
+func (a *attempt) holdBlock(sizeBytes int, load func() (encodedBlock, error)) error {
+	if err := a.reserveLargeResult(sizeBytes); err != nil {
+		return err
 	}
 	reservation := a.memory.NewReservation()
-	if err := reservation.Reserve(header.SizeBytes); err != nil {
+	if err := reservation.Reserve(sizeBytes); err != nil {
 		return err
 	}
-	encoded, err := receiveBlock(stream, header, a.recordActivity)
+	encoded, err := load()
 	if err != nil {
 		return err
 	}
-	if !a.target.isStreamed {
-		a.encodedBlocks = append(a.encodedBlocks, encoded)
-		return nil
+	if a.hasSlot && a.memory.ShouldSpill(largeResultCount*a.heldBytes) {
+		defer reservation.Release()
+		a.setDelivering(true)
+		defer a.setDelivering(false)
+		extent, err := a.file.Append(encoded.data)
+		if err != nil {
+			a.consumerError = err
+			return err
+		}
+		encoded.data, encoded.spilled = nil, &extent
 	}
-	defer reservation.Release() // It passes from the encoded block to the decoded one.
-	_, block, err := encoded.decode()
-	if err != nil {
-		return err
-	}
-	return a.deliver(block)
+	a.encodedBlocks = append(a.encodedBlocks, encoded)
+	return nil
 }
 
 // start is called when the replica has opened its snapshot.
@@ -257,11 +279,6 @@ func (a *attempt) deliverHeldResult(ctx context.Context) error {
 	consume := t.mergeStates
 	if t.aggregation == nil {
 		consume = t.newConsumer()
-	}
-	for _, block := range a.blocks {
-		if err := consume(block); err != nil {
-			return err
-		}
 	}
 	for index, encoded := range a.encodedBlocks {
 		_, block, err := encoded.decode()

@@ -41,6 +41,8 @@ type execution struct {
 	attempts sync.WaitGroup
 	// trackedMemory holds the hashes of streamed rows, which are kept for a failover.
 	trackedMemory *operator.Memory
+	// largeJoinSides lists the RightName of each join whose right side has exceeded the memory.
+	largeJoinSides []string
 	// leaseContext is the lifetime of the statement's leases.
 	leaseContext  context.Context
 	releaseLeases context.CancelFunc
@@ -174,32 +176,29 @@ func (x *execution) GetExpressionOptions() expr.Options { return x.environment.O
 
 // buildPipeline returns the stream of pipeline. It runs the right side of each join.
 func (x *execution) buildPipeline(ctx context.Context, pipeline *plan.Pipeline) (operator.Stream, error) {
-	for _, step := range pipeline.Steps {
+	for index, step := range slices.Backward(pipeline.Steps) {
 		if step.Join == nil {
 			continue
 		}
-		right, err := x.buildPipeline(ctx, step.Join.Right)
-		if err != nil {
+		if isInMemory, err := x.collectRightSide(ctx, step.Join); err != nil {
 			return operator.Stream{}, err
+		} else if !isInMemory {
+			return x.buildLargeJoin(ctx, pipeline, index)
 		}
-		rows, err := x.environment.Collect(ctx, right)
-		if err != nil {
-			return operator.Stream{}, err
-		}
-		totals, err := right.FindTotals()
-		if err != nil {
-			return operator.Stream{}, err
-		}
-		x.AddData(step.Join.RightName, plan.Data{Kind: plan.JoinData, Fields: right.Fields, Block: rows, Totals: totals})
 	}
 	stream, steps, err := x.buildSource(ctx, pipeline)
-	if err == nil {
-		stream, err = x.environment.Apply(stream, steps)
-	}
 	if err != nil {
 		return operator.Stream{}, err
 	}
-	return stream.Select(pipeline.Output), nil
+	return x.applySteps(stream, steps, pipeline.Output)
+}
+
+func (x *execution) applySteps(input operator.Stream, steps []plan.Step, output []string) (operator.Stream, error) {
+	stream, err := x.environment.Apply(input, steps)
+	if err != nil {
+		return operator.Stream{}, err
+	}
+	return stream.Select(output), nil
 }
 
 // buildSource returns the source of pipeline after some of its steps, and the steps that remain.

@@ -49,6 +49,8 @@ type Config struct {
 	OpenSnapshot func(ctx context.Context, tableUUID string, options part.ReadOptions) (*part.Snapshot, error)
 	// MemoryLimitBytes bounds the memory of all queries on this node. 0 means 384 MiB for each core.
 	MemoryLimitBytes int64
+	// Disk holds what exceeds the memory. If it is nil, such a query fails.
+	Disk *operator.Disk
 	// FormatVersion decides which steps and functions a fragment can have.
 	FormatVersion clusterformat.Source
 	// RunFragment wraps the work that this node does for a statement of another. It returns the result of
@@ -127,6 +129,7 @@ type Executor struct {
 func New(config Config) *Executor {
 	limitBytes := cmp.Or(config.MemoryLimitBytes, int64(cores.Count())*defaultMemoryBytesPerCore)
 	e := &Executor{config: config, memory: operator.NewMemory(nil, "the queries of node "+config.NodeName, limitBytes), timing: defaultTiming}
+	e.memory.SetDisk(config.Disk)
 	e.allTrackedMemory = operator.NewMemory(nil, "", limitBytes/trackedShare)
 	e.scanSlots = scan.NewSlots(cores.Count())
 	e.node, _ = config.Topology.FindNode(config.NodeName)

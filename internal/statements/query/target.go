@@ -275,7 +275,8 @@ func isReplicaFailure(err error) bool {
 	switch code := errcode.Get(err); code {
 	case errcode.MemoryLimitExceeded, errcode.MetadataMismatch:
 		return false
-	case errcode.CorruptedData, errcode.ChecksumDoesntMatch, errcode.StdException, errcode.UnknownTable, errcode.TimeoutExceeded, errcode.QueryWasCancelled:
+	case errcode.CorruptedData, errcode.ChecksumDoesntMatch, errcode.StdException, errcode.UnknownTable, errcode.TimeoutExceeded, errcode.QueryWasCancelled,
+		errcode.NotEnoughSpace:
 		return true
 	default:
 		return code.IsRetryable() || errors.Is(err, peer.ErrTransport)

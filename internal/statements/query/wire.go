@@ -1,8 +1,6 @@
 package query
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"io"
 	"sync"
@@ -51,15 +49,18 @@ type statementFailure struct {
 type encodedBlock struct {
 	rowCount int
 	data     []byte
+	spilled  *operator.Extent // If not nil, it replaces data.
 }
 
 func (b encodedBlock) decode() ([]column.Field, *column.Block, error) {
-	fields, block, err := nativeblock.Decode(bufio.NewReader(bytes.NewReader(b.data)), nativeblock.Options{})
-	if err != nil {
-		return nil, nil, errcode.New(errcode.LogicalError, "decode a block from another node: %w", err)
+	if b.spilled == nil {
+		return operator.DecodeBlock(b.data, b.rowCount)
 	}
-	block.RowCount = b.rowCount
-	return fields, block, nil
+	data, err := b.spilled.Read()
+	if err != nil {
+		return nil, nil, err
+	}
+	return operator.DecodeBlock(data, b.rowCount)
 }
 
 // receiveChunkBytes is the most that arrives between two calls of the onChunk of receiveBlock.

@@ -29,6 +29,7 @@ const (
 // Each worker aggregates into a table of its own. When that outgrows the cache or the worker's share of the
 // memory, the worker moves its groups to shared partitions, chosen by a hash of the key, and starts again. Memory
 // is therefore proportional to the groups and their states, not to the threads, and merging and output are parallel.
+// When memory is scarce, the partitions move to disk.
 type Aggregation struct {
 	environment  *Environment
 	step         *plan.Aggregate
@@ -51,6 +52,10 @@ type Aggregation struct {
 	moveCount     atomic.Uint32
 	// pendingLimitBytes is the size up to which a partition defers merging.
 	pendingLimitBytes int
+
+	file          blockFile
+	absorbedFiles []blockFile // Guarded by mutex.
+	spillDepth    int         // How often the groups have been partitioned by other aggregations.
 }
 
 // NewAggregation returns an empty aggregation of rows with the given fields.
@@ -72,6 +77,7 @@ func (e *Environment) NewAggregation(step *plan.Aggregate, fields []column.Field
 		a.resultFields = append(a.resultFields, column.Field{Name: call.Name, Type: function.ResultType})
 	}
 	a.chunkRows = e.getChunkRows(measureDefaults(a.resultFields) + 8*levelCount)
+	a.file = e.newBlockFile(a.StateFields)
 	var err error
 	if step.TotalsFilter.Expression != nil {
 		a.totalsFilter, err = expr.CompileFilter(step.TotalsFilter.Expression, a.resultFields, e.Options)
@@ -152,6 +158,9 @@ func (a *Aggregation) Absorb(other *Aggregation) error {
 		return nil
 	}
 	a.isPartitioned.Store(true)
+	a.mutex.Lock()
+	a.absorbedFiles = append(a.absorbedFiles, other.file)
+	a.mutex.Unlock()
 	for index := range other.partitions {
 		if err := a.absorbPartition(&a.partitions[index], other, &other.partitions[index]); err != nil {
 			return err
@@ -175,7 +184,8 @@ func (a *Aggregation) moveAllGroups(target, source *groupTable) error {
 func (a *Aggregation) limitWorkerTable(table *groupTable) error {
 	groupCount := table.getGroupCount()
 	// A few groups can be large too, such as those of uniqExact. A single worker duplicates none of them.
-	isTooLarge := a.workerCount.Load() > 1 && table.getSizeBytes() > a.environment.getWorkerLimitBytes()
+	sizeBytes := table.getSizeBytes()
+	isTooLarge := a.workerCount.Load() > 1 && sizeBytes > a.environment.getWorkerLimitBytes() || table.reservation.shouldSpill(sizeBytes)
 	if !isTooLarge && (groupCount <= cachedGroupCount || groupCount <= maximumWorkerGroups && 4*table.lookupCount >= 5*groupCount) {
 		return table.updateReservation()
 	}
@@ -237,7 +247,7 @@ func (a *Aggregation) finish(ctx context.Context) ([]*partition, error) {
 	})
 	var partitions []*partition
 	for index := range a.partitions {
-		if p := &a.partitions[index]; p.table != nil || p.pending != nil {
+		if p := &a.partitions[index]; p.table != nil || p.pending != nil || p.spilled != nil {
 			partitions = append(partitions, p)
 		}
 	}
@@ -276,14 +286,18 @@ func (a *Aggregation) emitPartitions(ctx context.Context, partitions []*partitio
 	})
 }
 
-// NewStateStream returns the states of all groups, after every row has been added.
+// NewStateStream returns the states of all groups, after every row has been added. A key can have several rows.
 func (a *Aggregation) NewStateStream() Stream {
 	return Stream{Fields: a.StateFields, Run: func(ctx context.Context, newConsumer func() Consumer) error {
+		defer a.releaseResources()
 		partitions, err := a.finish(ctx)
 		if err != nil {
 			return err
 		}
-		return a.emitPartitions(ctx, partitions, newConsumer, (*groupTable).gatherStates)
+		if hasSpilled(partitions) {
+			return a.emitSpilledStates(ctx, partitions, newConsumer)
+		}
+		return a.emitPartitions(ctx, partitions, func() Consumer { return a.divideSets(newConsumer()) }, (*groupTable).gatherStates)
 	}}
 }
 
@@ -291,6 +305,7 @@ func (a *Aggregation) NewStateStream() Stream {
 func (a *Aggregation) NewResultStream(addInput func(ctx context.Context) error) Stream {
 	var totals *column.Block
 	stream := Stream{Fields: a.resultFields, Run: func(ctx context.Context, newConsumer func() Consumer) error {
+		defer a.releaseResources()
 		if err := addInput(ctx); err != nil {
 			return err
 		}
@@ -300,6 +315,9 @@ func (a *Aggregation) NewResultStream(addInput func(ctx context.Context) error) 
 		}
 		if err != nil {
 			return err
+		}
+		if hasSpilled(partitions) {
+			return a.emitSpilledResults(ctx, partitions, newConsumer)
 		}
 		return a.emitPartitions(ctx, partitions, newConsumer, func(table *groupTable, ids []uint32) *column.Block {
 			return table.gatherResults(ctx, ids, a.environment.ThreadCount)
@@ -311,8 +329,29 @@ func (a *Aggregation) NewResultStream(addInput func(ctx context.Context) error) 
 	return stream
 }
 
+// selectTotalsGroups returns those of ids that satisfy HAVING.
+func (a *Aggregation) selectTotalsGroups(ids []uint32, gatherResults func([]uint32) *column.Block) ([]uint32, error) {
+	if a.totalsFilter == nil {
+		return ids, nil
+	}
+	evaluator := a.totalsFilter.NewEvaluator()
+	defer evaluator.Release()
+	rows, err := evaluator.SelectRows(gatherResults(ids), nil)
+	if err != nil {
+		return nil, err
+	}
+	return column.GatherValues(nil, ids, rows), nil
+}
+
 // computeTotals merges the groups that satisfy HAVING into one row, whose keys have default values.
 func (a *Aggregation) computeTotals(ctx context.Context, partitions []*partition) (*column.Block, error) {
+	pendingBytes := 0 // In memory, all of them become tables at once.
+	for _, p := range partitions {
+		pendingBytes += p.pendingBytes
+	}
+	if hasSpilled(partitions) || pendingBytes > 0 && a.environment.Memory.ShouldSpill(tableExpansion*pendingBytes) {
+		return a.computeSpilledTotals(ctx, partitions)
+	}
 	totals := a.newGroupTable(nil)
 	defer totals.reservation.Release()
 	for _, p := range partitions {
@@ -321,17 +360,12 @@ func (a *Aggregation) computeTotals(ctx context.Context, partitions []*partition
 		}
 		table := p.table
 		err := table.visitGroups(func(ids []uint32) error {
-			if a.totalsFilter != nil {
-				evaluator := a.totalsFilter.NewEvaluator()
-				defer evaluator.Release()
-				rows, err := evaluator.SelectRows(table.gatherResults(ctx, ids, a.environment.ThreadCount), nil)
-				if err != nil {
-					return err
-				}
-				ids = column.GatherValues(nil, ids, rows)
+			ids, err := a.selectTotalsGroups(ids, func(ids []uint32) *column.Block { return table.gatherResults(ctx, ids, a.environment.ThreadCount) })
+			if err != nil {
+				return err
 			}
 			states := table.gatherStates(ids)
-			err := totals.mergeStates(&column.Block{RowCount: len(ids), Vectors: states.Vectors[len(a.keyTypes):]})
+			err = totals.mergeStates(&column.Block{RowCount: len(ids), Vectors: states.Vectors[len(a.keyTypes):]})
 			return cmp.Or(err, totals.updateReservation(), ctx.Err())
 		})
 		if err != nil {

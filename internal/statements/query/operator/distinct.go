@@ -46,12 +46,23 @@ func (k *keyTable) emitNewRows(block *column.Block, next Consumer) error {
 // maximumWorkerKeys bounds the table with which a worker removes duplicates before it takes the shared lock.
 const maximumWorkerKeys = 1 << 16
 
-func (e *Environment) applyDistinct(input Stream, step *plan.Distinct) Stream {
+// applyDistinct keeps the order of input, whose rows have been partitioned on disk depth times.
+func (e *Environment) applyDistinct(input Stream, step *plan.Distinct, depth int) Stream {
 	return Stream{Fields: input.Fields, GetTotals: input.GetTotals, Run: func(ctx context.Context, newConsumer func() Consumer) error {
 		shared, next := e.newKeyTable(input.Fields, step.Keys), newConsumer()
 		defer shared.reservation.Release()
-		emitShared := serializeConsumer(func(block *column.Block) error { return shared.emitNewRows(block, next) })
-		return input.Run(ctx, func() Consumer {
+		overflow := &distinctOverflow{environment: e, step: step, fields: input.Fields, depth: depth + 1}
+		defer overflow.releaseResources()
+		emitShared := serializeConsumer(func(block *column.Block) error {
+			if overflow.writer != nil || depth < maximumSpillDepth && shared.reservation.shouldSpill(shared.table.SizeBytes()) {
+				return overflow.addRows(block, shared)
+			}
+			return shared.emitNewRows(block, next)
+		})
+		err := input.Run(ctx, func() Consumer {
+			if depth > 0 {
+				return emitShared
+			}
 			own := e.newKeyTable(input.Fields, step.Keys)
 			return func(block *column.Block) error {
 				if own != nil && (own.table.Len() > maximumWorkerKeys || own.reservation.sizeBytes > e.getWorkerLimitBytes()) {
@@ -64,6 +75,12 @@ func (e *Environment) applyDistinct(input Stream, step *plan.Distinct) Stream {
 				return own.emitNewRows(block, emitShared)
 			}
 		})
+		if err != nil || overflow.writer == nil {
+			return err
+		}
+		shared.table, overflow.finder = nil, nil
+		shared.reservation.Release()
+		return overflow.emitRows(ctx, next)
 	}}
 }
 

@@ -29,7 +29,7 @@ type groupTable struct {
 func (a *Aggregation) newGroupTable(keyTypes []*column.Type) *groupTable {
 	t := &groupTable{
 		keys: hashtable.New(keyTypes), keyCount: len(keyTypes), accumulators: make([]aggregate.Accumulator, len(a.functions)),
-		reservation: a.environment.Memory.NewReservation(), chunkRows: a.chunkRows,
+		reservation: a.environment.Memory.NewReservation(), chunkRows: a.chunkRows, hasher: hashtable.Hasher{Seed: getPartitionSeed(a.spillDepth)},
 	}
 	t.reset(a.functions)
 	return t

@@ -23,16 +23,53 @@ const (
 // parent is shared by queries. It is safe for concurrent use.
 type Memory struct {
 	parent               *Memory
+	disk                 *Disk // Nil if nothing can spill.
 	name                 string
 	limitBytes           int64
 	usedBytes, peakBytes atomic.Int64
+	hasEnded             atomic.Bool // Release has been called.
 }
 
 // NewMemory returns a counter whose usage also counts against parent, which can be nil. name says what is
 // limited, for errors. A limit of 0 means none.
 func NewMemory(parent *Memory, name string, limitBytes int64) *Memory {
-	return &Memory{parent: parent, name: name, limitBytes: limitBytes}
+	m := &Memory{parent: parent, name: name, limitBytes: limitBytes}
+	if parent != nil {
+		m.disk = parent.disk
+	}
+	return m
 }
+
+// SetDisk lets the users of m, and of its later descendants, spill to disk.
+func (m *Memory) SetDisk(disk *Disk) { m.disk = disk }
+
+// ShouldSpill reports whether extraBytes more would exceed half of a limit, and the disk has spare space.
+func (m *Memory) ShouldSpill(extraBytes int) bool {
+	for level := m; level != nil; level = level.parent {
+		if level.limitBytes > 0 && level.usedBytes.Load()+int64(extraBytes) > level.limitBytes/2 {
+			return m.hasDiskSpace()
+		}
+	}
+	return false
+}
+
+// getMergeLimitBytes returns the memory that a step may fill with what it has spilled. The rest is for later steps and other queries.
+func (e *Environment) getMergeLimitBytes() int {
+	return max(e.Memory.getFreeBytes()/4, minimumWorkerBytes)
+}
+
+// getFreeBytes returns how much more all limits allow.
+func (m *Memory) getFreeBytes() int {
+	freeBytes := int64(math.MaxInt64)
+	for ; m != nil; m = m.parent {
+		if m.limitBytes > 0 {
+			freeBytes = min(freeBytes, m.limitBytes-m.usedBytes.Load())
+		}
+	}
+	return int(freeBytes)
+}
+
+func (m *Memory) hasDiskSpace() bool { return m.disk != nil && m.disk.getSpareBytes() > 0 }
 
 // GetUsedBytes returns the current usage.
 func (m *Memory) GetUsedBytes() int64 { return m.usedBytes.Load() }
@@ -59,8 +96,19 @@ func (e *Environment) getWorkerLimitBytes() int {
 // getChunkBytes returns the size of the intermediate values that a step of one worker aims at.
 func (e *Environment) getChunkBytes() int { return min(e.getWorkerLimitBytes(), maximumChunkBytes) }
 
-// Release returns all usage to the parent. Nothing may use m afterwards.
-func (m *Memory) Release() { _ = m.add(-m.usedBytes.Load()) }
+// Release returns all usage to the parent, and closes the temporary files of m and its descendants. Nothing may use m afterwards.
+func (m *Memory) Release() {
+	if m.hasEnded.Store(true); m.disk != nil {
+		m.disk.closeFiles(func(f *TemporaryFile) bool { return f.owner.isWithin(m) })
+	}
+	_ = m.add(-m.usedBytes.Load())
+}
+
+func (m *Memory) isReleased() bool { return m != nil && (m.hasEnded.Load() || m.parent.isReleased()) }
+
+func (m *Memory) isWithin(ancestor *Memory) bool {
+	return m != nil && (m == ancestor || m.parent.isWithin(ancestor))
+}
 
 // add counts deltaBytes even if it returns an error, because the memory is already allocated.
 func (m *Memory) add(deltaBytes int64) error {
@@ -140,8 +188,20 @@ func (r *Reservation) Reserve(sizeBytes int) error {
 	return err
 }
 
+// shouldSpill reports whether an object that has grown to sizeBytes should go to disk, because it has no room to double.
+func (r *Reservation) shouldSpill(sizeBytes int) bool {
+	return sizeBytes > minimumWorkerBytes && r.memory.ShouldSpill(2*sizeBytes-r.sizeBytes)
+}
+
 // Release records that the object is gone.
 func (r *Reservation) Release() { _ = r.Resize(0) }
+
+// shouldSpillRows reports whether rows, whose memory is reservation, should go to disk before block is appended.
+func shouldSpillRows(rows, block *column.Block, reservation *Reservation) bool {
+	sizeBytes := rows.SizeBytes() + column.MeasureExpanded(block.Vectors...) + rowOverheadBytes*(rows.RowCount+block.RowCount)
+	return sizeBytes > maximumBufferBytes && reservation.memory.disk != nil ||
+		sizeBytes > minimumWorkerBytes && reservation.memory.ShouldSpill(sizeBytes-reservation.sizeBytes)
+}
 
 // appendBlock appends block to rows, whose memory is reservation.
 func appendBlock(rows, block *column.Block, reservation *Reservation) error {

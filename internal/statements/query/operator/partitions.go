@@ -24,8 +24,14 @@ type partition struct {
 	pending      []*column.Block
 	pendingBytes int
 	// compactedBytes is the size of pending after its equal keys were last merged.
-	compactedBytes int
+	compactedBytes   int
+	hasFewDuplicates bool          // That merge kept over three quarters. Writing the states to disk then costs less than merging them.
+	spilled          spilledBlocks // States that are older than those in memory.
+	indivisibleBytes int64         // The sum of measureOtherStates over the spilled tables with one group.
 }
+
+// getPartitionSeed returns the seed of the hash that divides rows which have been partitioned depth times.
+func getPartitionSeed(depth int) uint64 { return uint64(depth) * 0x9e3779b97f4a7c15 }
 
 // moveToPartitions adds all groups of table to the partitions, and releases its reservation.
 func (a *Aggregation) moveToPartitions(table *groupTable) error {
@@ -57,6 +63,9 @@ func (a *Aggregation) moveToPartitions(table *groupTable) error {
 		if err != nil {
 			return err
 		}
+	}
+	if a.environment.Memory.ShouldSpill(0) {
+		return a.spillPartitions()
 	}
 	return nil
 }
@@ -96,6 +105,9 @@ func (a *Aggregation) moveToPartition(p *partition, source *groupTable, ids []ui
 		return err
 	}
 	p.table.moveGroups(source, ids, a.environment.ThreadCount)
+	if p.table.reservation.shouldSpill(p.table.getSizeBytes()) {
+		return a.spillPartition(p)
+	}
 	return p.table.updateReservation()
 }
 
@@ -106,10 +118,10 @@ func (a *Aggregation) addPending(p *partition, blocks []*column.Block, sizeBytes
 	if err := a.environment.Memory.add(int64(sizeBytes)); err != nil {
 		return err
 	}
-	if p.pendingBytes < max(a.pendingLimitBytes, 2*p.compactedBytes) {
+	if p.pendingBytes < max(a.pendingLimitBytes, 2*p.compactedBytes) || p.hasFewDuplicates && p.spilled != nil {
 		return nil
 	}
-	hasTable := p.table != nil
+	hasTable, mergedBytes := p.table != nil, p.pendingBytes
 	if err := a.mergePending(p, nil); err != nil || hasTable {
 		return err
 	}
@@ -120,7 +132,7 @@ func (a *Aggregation) addPending(p *partition, blocks []*column.Block, sizeBytes
 		return nil
 	})
 	p.table.reservation.Release()
-	p.table, p.compactedBytes = nil, p.pendingBytes
+	p.table, p.compactedBytes, p.hasFewDuplicates = nil, p.pendingBytes, 4*p.pendingBytes > 3*mergedBytes
 	return a.environment.Memory.add(int64(p.pendingBytes))
 }
 
@@ -150,6 +162,12 @@ func (a *Aggregation) absorbPartition(p *partition, other *Aggregation, source *
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.spilled = append(p.spilled, source.spilled...)
+	if p.table != nil && source.table != nil && p.table.reservation.shouldSpill(p.table.getSizeBytes()+source.table.getSizeBytes()) {
+		if err := a.spillPartition(p); err != nil {
+			return err
+		}
+	}
 	if p.table == nil || source.table != nil && p.table.keys.Len() < source.table.keys.Len() {
 		p.table, source.table = source.table, p.table
 	}

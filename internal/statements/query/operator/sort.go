@@ -13,11 +13,16 @@ import (
 const minimumSortSlack = 256
 
 type sorter struct {
-	memory  *Memory
-	step    *plan.Sort
-	fields  []column.Field
-	indexes []int
-	cutoff  *Cutoff // Nil without a limit.
+	memory     *Memory
+	step       *plan.Sort
+	fields     []column.Field
+	indexes    []int
+	chunkBytes int
+	cutoff     *Cutoff // Nil without a limit.
+
+	file  blockFile
+	mutex sync.Mutex
+	runs  []spilledBlocks // Guarded by mutex. Each is sorted.
 }
 
 // sortBuffer holds the rows of one worker.
@@ -29,6 +34,7 @@ type sortBuffer struct {
 
 func (e *Environment) applySort(input Stream, step *plan.Sort) Stream {
 	s := &sorter{memory: e.Memory, step: step, fields: input.Fields, indexes: findFields(input.Fields, (&plan.Step{Sort: step}).ListUsedNames())}
+	s.chunkBytes = e.getChunkBytes()
 	if step.Limit > 0 {
 		s.cutoff = &Cutoff{Key: step.Keys[0], keyType: input.Fields[s.indexes[0]].Type}
 		if input.AcceptCutoff != nil {
@@ -36,12 +42,13 @@ func (e *Environment) applySort(input Stream, step *plan.Sort) Stream {
 		}
 	}
 	return Stream{Fields: input.Fields, GetTotals: input.GetTotals, Run: func(ctx context.Context, newConsumer func() Consumer) error {
-		var mutex sync.Mutex
+		s.file = e.newBlockFile(s.fields)
+		defer func() { s.file.Close() }()
 		var buffers []*sortBuffer
 		err := input.Run(ctx, func() Consumer {
 			buffer := &sortBuffer{rows: column.NewBlock(s.fields), reservation: e.Memory.NewReservation()}
-			mutex.Lock()
-			defer mutex.Unlock()
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
 			buffers = append(buffers, buffer)
 			return func(block *column.Block) error { return s.add(ctx, buffer, block) }
 		})
@@ -57,13 +64,19 @@ func (e *Environment) applySort(input Stream, step *plan.Sort) Stream {
 			buffer.rows = nil
 			buffer.reservation.Release()
 		}
-		return s.emit(ctx, all.rows, newConsumer())
+		if s.runs == nil {
+			return s.emit(ctx, all.rows, newConsumer())
+		}
+		if err := s.spillRun(ctx, all); err != nil {
+			return err
+		}
+		return s.emitRuns(ctx, newConsumer)
 	}}
 }
 
 func (s *sorter) add(ctx context.Context, buffer *sortBuffer, block *column.Block) (err error) {
 	if s.cutoff == nil {
-		return appendBlock(buffer.rows, block, buffer.reservation)
+		return s.appendRows(ctx, buffer, block)
 	}
 	if bound := s.cutoff.GetBound(); bound != nil {
 		if buffer.selected = bound.SelectRows(block.Vectors[s.indexes[0]], buffer.selected); len(buffer.selected) < block.RowCount {
@@ -76,13 +89,24 @@ func (s *sorter) add(ctx context.Context, buffer *sortBuffer, block *column.Bloc
 			return err
 		}
 	}
-	if err := appendBlock(buffer.rows, block, buffer.reservation); err != nil {
+	if err := s.appendRows(ctx, buffer, block); err != nil {
 		return err
 	}
 	if s.isOverLimit(buffer.rows) || s.cutoff.GetBound() == nil && uint64(buffer.rows.RowCount) >= s.step.Limit {
 		buffer.rows, err = s.truncate(ctx, buffer.rows)
 	}
 	return err
+}
+
+func (s *sorter) appendRows(ctx context.Context, buffer *sortBuffer, block *column.Block) error {
+	return VisitChunks(block, s.chunkBytes, func(chunk *column.Block, _ int) error {
+		if buffer.rows.RowCount > 0 && shouldSpillRows(buffer.rows, chunk, buffer.reservation) {
+			if err := s.spillRun(ctx, buffer); err != nil {
+				return err
+			}
+		}
+		return appendBlock(buffer.rows, chunk, buffer.reservation)
+	})
 }
 
 func (s *sorter) isOverLimit(block *column.Block) bool {
@@ -101,10 +125,7 @@ func (s *sorter) truncate(ctx context.Context, block *column.Block) (*column.Blo
 
 // findOrder returns the rows of block in order, up to the limit.
 func (s *sorter) findOrder(ctx context.Context, block *column.Block) (rows []uint32, err error) {
-	keys := make([]sortkey.Column, len(s.indexes))
-	for position, index := range s.indexes {
-		keys[position] = newSortColumn(s.step.Keys[position], s.fields[index].Type, block.Vectors[index])
-	}
+	keys := s.listKeys(block)
 	err = s.memory.RunReserved(8*(len(keys)-1)*block.RowCount, func() (err error) { // rowOverheadBytes covers the first key.
 		rows, err = sortkey.SortContext(ctx, keys, block.RowCount)
 		return err
@@ -113,6 +134,14 @@ func (s *sorter) findOrder(ctx context.Context, block *column.Block) (rows []uin
 		rows = rows[:min(uint64(len(rows)), s.step.Limit)]
 	}
 	return rows, err
+}
+
+func (s *sorter) listKeys(block *column.Block) []sortkey.Column {
+	keys := make([]sortkey.Column, len(s.indexes))
+	for position, index := range s.indexes {
+		keys[position] = newSortColumn(s.step.Keys[position], s.fields[index].Type, block.Vectors[index])
+	}
+	return keys
 }
 
 func newSortColumn(key plan.SortKey, t *column.Type, vector column.Vector) sortkey.Column {

@@ -60,9 +60,14 @@ func NewEnvironment(ctx context.Context, threadCount int, memory *Memory, option
 	return e
 }
 
+// newChild returns an environment without Data, whose memory can be released separately.
+func (e *Environment) newChild(ctx context.Context) *Environment {
+	return NewEnvironment(ctx, e.ThreadCount, NewMemory(e.Memory, "", 0), e.Options)
+}
+
 // CheckSteps returns the columns that steps make of fields, and keeps nothing of their compilation.
 func (e *Environment) CheckSteps(ctx context.Context, fields []column.Field, steps []plan.Step) ([]column.Field, error) {
-	temporary := NewEnvironment(ctx, e.ThreadCount, NewMemory(e.Memory, "", 0), e.Options)
+	temporary := e.newChild(ctx)
 	defer temporary.Memory.Release()
 	temporary.Data = e.Data
 	output, err := temporary.Apply(Stream{Fields: fields}, steps)
@@ -131,7 +136,7 @@ func (e *Environment) applyStep(input Stream, step plan.Step) (Stream, error) {
 		}
 		return aggregation.NewResultStream(func(ctx context.Context) error { return aggregation.AddRows(ctx, input) }), nil
 	case step.Distinct != nil:
-		return e.applyDistinct(input, step.Distinct), nil
+		return e.applyDistinct(input, step.Distinct, 0), nil
 	case step.Sort != nil:
 		return e.applySort(input, step.Sort), nil
 	case step.Fill != nil:
