@@ -46,6 +46,7 @@ func runCluster(command *cobra.Command, options localcluster.Options) error {
 	if options.Coordinators < 1 || options.Coordinators > config.MaxCoordinatorCount {
 		return fmt.Errorf("--coordinators is %d, expected 1 to %d", options.Coordinators, config.MaxCoordinatorCount)
 	}
+	options.HasZones = localcluster.CanSurviveZoneLoss(options.Coordinators)
 	// A default must not override what an existing directory was created with.
 	if !command.Flags().Changed("shards") {
 		options.Shards = 0

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -19,16 +20,18 @@ import (
 type initFlags struct {
 	directory, clusterName, restore, listenHost string
 	nodeHosts, coordinatorHosts                 []string
+	coordinatorCount                            int
 	hasPlaintextClients                         bool
 }
 
 func newInitCommand() *cobra.Command {
 	var options initFlags
 	command := &cobra.Command{
-		Use:     "init",
-		Short:   "Generate the cluster file, certificates and users of a new cluster",
-		Example: "  lodestone init --dir production --nodes db1,db2,db3 --coordinators etcd1,etcd2,etcd3",
-		Args:    cobra.NoArgs,
+		Use:   "init",
+		Short: "Generate the cluster file, certificates and users of a new cluster",
+		Example: "  lodestone init --dir production --nodes db1,db2,db3 --coordinators etcd1,etcd2,etcd3\n" +
+			"  lodestone init --dir production --nodes db1@a,db2@a,db3@b,db4@b,db5@c,db6@c --coordinators etcd1@a,etcd2@b,etcd3@c",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			path, err := options.generateCluster()
 			if err != nil {
@@ -46,8 +49,9 @@ On each machine, run the process that the file assigns to it:
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.directory, "dir", "", "directory to write to; it must be absent or empty")
-	flags.StringSliceVar(&options.nodeHosts, "nodes", nil, "hosts of the storage nodes; each three form a shard, and a repeated host gets other ports")
-	flags.StringSliceVar(&options.coordinatorHosts, "coordinators", nil, "hosts of 1 to 5 coordinators")
+	flags.StringSliceVar(&options.nodeHosts, "nodes", nil, "HOST or HOST@ZONE of each storage node; a shard gets three zones, or else three consecutive hosts; a repeated host gets other ports")
+	flags.StringSliceVar(&options.coordinatorHosts, "coordinators", nil, "HOST or HOST@ZONE of 1 to 5 coordinators")
+	flags.IntVar(&options.coordinatorCount, "coordinator-count", 0, "use only this many of --coordinators, from each zone in turn; by default all")
 	flags.StringVar(&options.clusterName, "cluster-name", "main", "name for ON CLUSTER and for the registry's prefix")
 	flags.StringVar(&options.restore, "restore", config.RestoreAuto, "who restores a damaged registry: auto or manual")
 	flags.StringVar(&options.listenHost, "listen-host", "", "address that every process binds, such as 0.0.0.0; by default its own host")
@@ -71,19 +75,8 @@ func (f *initFlags) generateCluster() (path string, err error) {
 	cluster := config.New(f.directory)
 	cluster.GenerateClusterID()
 	cluster.ClusterName, cluster.Restore, cluster.ListenHost = f.clusterName, f.restore, f.listenHost
-	offsets := map[string]int{}
-	for _, host := range f.nodeHosts {
-		node := cluster.AppendNode(strings.TrimSpace(host))
-		offset := offsets[node.Host]
-		node.HTTPPort, node.NativePort, node.PeerPort = config.DefaultHTTPPort+offset, config.DefaultNativePort+offset, config.DefaultPeerPort+offset
-		offsets[node.Host] += portStride
-	}
-	clear(offsets)
-	for _, host := range f.coordinatorHosts {
-		member := cluster.AppendCoordinator(strings.TrimSpace(host))
-		offset := offsets[member.Host]
-		member.ClientPort, member.PeerPort = config.DefaultCoordinatorClientPort+offset, config.DefaultCoordinatorPeerPort+offset
-		offsets[member.Host] += portStride
+	if err := f.appendProcesses(cluster); err != nil {
+		return "", err
 	}
 	if err := durable.CreateLocalDirectory(f.directory, 0o700); err != nil {
 		return "", err
@@ -91,6 +84,9 @@ func (f *initFlags) generateCluster() (path string, err error) {
 	if err = errors.Join(cluster.GenerateCertificates(), cluster.GenerateUsers()); err == nil {
 		cluster.TLS.PlaintextClients = f.hasPlaintextClients
 		path, err = cluster.Save()
+	}
+	if err == nil {
+		err = checkZones(cluster)
 	}
 	if err != nil {
 		// The directory was empty, so everything in it is from this attempt.
@@ -100,6 +96,41 @@ func (f *initFlags) generateCluster() (path string, err error) {
 		}
 	}
 	return path, err
+}
+
+func (f *initFlags) appendProcesses(cluster *config.Config) error {
+	if f.coordinatorCount < 0 || f.coordinatorCount > len(f.coordinatorHosts) {
+		return fmt.Errorf("--coordinator-count is %d, expected 1 to %d, the length of --coordinators", f.coordinatorCount, len(f.coordinatorHosts))
+	}
+	nodeMachines, err := config.SpreadReplicas(config.ParseMachines(f.nodeHosts))
+	if err != nil {
+		return fmt.Errorf("--nodes: %w", err)
+	}
+	offsets := map[string]int{}
+	for _, machine := range nodeMachines {
+		node := cluster.AppendNode(machine.Host)
+		node.Zone = machine.Zone
+		offset := offsets[node.Host]
+		node.HTTPPort, node.NativePort, node.PeerPort = config.DefaultHTTPPort+offset, config.DefaultNativePort+offset, config.DefaultPeerPort+offset
+		offsets[node.Host] += portStride
+	}
+	clear(offsets)
+	for _, machine := range config.SpreadCoordinators(config.ParseMachines(f.coordinatorHosts), cmp.Or(f.coordinatorCount, len(f.coordinatorHosts))) {
+		member := cluster.AppendCoordinator(machine.Host)
+		member.Zone = machine.Zone
+		offset := offsets[member.Host]
+		member.ClientPort, member.PeerPort = config.DefaultCoordinatorClientPort+offset, config.DefaultCoordinatorPeerPort+offset
+		offsets[member.Host] += portStride
+	}
+	return nil
+}
+
+// checkZones returns an error that names each quorum that the loss of one zone would end.
+func checkZones(cluster *config.Config) error {
+	if risks := cluster.DescribeZoneRisks(); len(risks) > 0 {
+		return errors.New(strings.Join(risks, "\n"))
+	}
+	return nil
 }
 
 // newConfigCommand returns a command that loads the cluster file, runs action and prints its message.
@@ -131,6 +162,7 @@ func newCheckConfigCommand() *cobra.Command {
 			return "", err
 		}
 		_, err := cluster.LoadPublicTLS()
+		err = errors.Join(err, checkZones(cluster))
 		return fmt.Sprintf("Valid: %d nodes, %s, %s.",
 			len(cluster.Nodes), formatQuantity(len(cluster.Coordinators), "coordinator"), formatQuantity(len(cluster.Users), "user")), err
 	})

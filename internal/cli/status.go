@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -111,13 +112,14 @@ func printStatus(output io.Writer, status *admin.ClusterStatus, listsAll bool) e
 			fmt.Fprintf(w, "%s; --all lists every one.\n", formatQuantity(len(status.Notices)-index, "more notice"))
 			break
 		}
-		fmt.Fprintf(w, "NOTICE %s: %s\n    Action: %s\n", sanitizeText(notice.Table), sanitizeText(notice.Description), notice.Action)
+		fmt.Fprintf(w, "NOTICE %s: %s\n    Action: %s\n", sanitizeText(cmp.Or(notice.Table, "cluster")), sanitizeText(notice.Description), notice.Action)
 	}
 	fmt.Fprintln(w, "\nTABLE\tWRITABLE SHARDS\tREPLICAS IN SYNC\tROWS\tPARTS\tSIZE")
 	for _, table := range status.Tables {
 		fmt.Fprintf(w, "%s\t%d of %d\t%d of %d\t%s\t%s\t%s\n", sanitizeText(table.Name), table.WritableShardCount, table.ShardCount,
 			table.InSyncReplicaCount, 3*table.ShardCount, formatCount(table.RowCount), formatCount(table.PartCount), humanize.IBytes(table.SizeBytes))
 	}
+	printZones(w, status.Zones)
 	printShards(w, status.Shards, listsAll || len(status.Shards) <= maxListedCount/3)
 	return w.Flush()
 }
@@ -138,6 +140,15 @@ func printProblems(w io.Writer, problems []admin.Problem, listsAll bool) {
 	}
 }
 
+func printZones(w io.Writer, zones []admin.ZoneStatus) {
+	for index, zone := range zones {
+		if index == 0 {
+			fmt.Fprintln(w, "\nZONE\tNODES UP\tCOORDINATORS UP\tLEADERS")
+		}
+		fmt.Fprintf(w, "%s\t%d of %d\t%d of %d\t%d\n", zone.Name, zone.ReachableNodeCount, zone.NodeCount, zone.WorkingCoordinatorCount, zone.CoordinatorCount, zone.LeaderCount)
+	}
+}
+
 // printShards prints a line for each node, or for each shard.
 func printShards(w io.Writer, shards []admin.ShardStatus, listsNodes bool) {
 	if !listsNodes {
@@ -151,12 +162,19 @@ func printShards(w io.Writer, shards []admin.ShardStatus, listsNodes bool) {
 		}
 		return
 	}
-	fmt.Fprintln(w, "\nSHARD\tNODE\tSTATE\tTABLES LED\tROWS\tPARTS\tLAG\tDISK FREE")
+	header := "\nSHARD\tNODE\tSTATE\tTABLES LED\tROWS\tPARTS\tLAG\tDISK FREE"
+	if shards[0].Nodes[0].Zone != "" {
+		header += "\tZONE"
+	}
+	fmt.Fprintln(w, header)
 	for _, shard := range shards {
 		for _, node := range shard.Nodes {
 			figures := "-\t-\t-\t-\t-"
 			if node.State != admin.StateUnreachable {
 				figures = fmt.Sprintf("%d\t%s\t%s\t%.1f s\t%s", node.LeaderCount, formatCount(node.RowCount), formatCount(node.PartCount), node.LagSeconds, humanize.IBytes(node.DiskFreeBytes))
+			}
+			if node.Zone != "" {
+				figures += "\t" + node.Zone
 			}
 			fmt.Fprintf(w, "%d\t%s\t%s\t%s\n", shard.Shard, node.Name, node.State, figures)
 		}

@@ -77,6 +77,7 @@ type Node struct {
 	Name       string `toml:"name"`
 	Shard      int    `toml:"shard"`
 	Host       string `toml:"host"`
+	Zone       string `toml:"zone,omitempty"`
 	HTTPPort   int    `toml:"http_port,omitempty"`
 	NativePort int    `toml:"native_port,omitempty"`
 	PeerPort   int    `toml:"peer_port,omitempty"`
@@ -86,6 +87,7 @@ type Node struct {
 type Coordinator struct {
 	Name       string `toml:"name"`
 	Host       string `toml:"host"`
+	Zone       string `toml:"zone,omitempty"`
 	ClientPort int    `toml:"client_port,omitempty"`
 	PeerPort   int    `toml:"peer_port,omitempty"`
 }
@@ -192,6 +194,7 @@ func (c *Config) BuildTopology() *topology.Topology {
 			Name:          node.Name,
 			Shard:         node.Shard,
 			Replica:       replica,
+			Zone:          node.Zone,
 			PeerAddress:   JoinAddress(node.Host, node.PeerPort),
 			HTTPAddress:   JoinAddress(node.Host, node.HTTPPort),
 			NativeAddress: JoinAddress(node.Host, node.NativePort),

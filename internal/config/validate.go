@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"net/url"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -36,11 +37,16 @@ type validator struct {
 	usedBy   map[string]string
 	// nonLoopbackKey is the first key whose value is not a loopback address.
 	nonLoopbackKey string
+	// hasZones is whether any process names its zone. zoneByHost holds the zone of each host that has been checked.
+	hasZones   bool
+	zoneByHost map[string]string
 }
 
 // Validate fills in the default hosts and ports, and returns all problems, each with its key.
 func (c *Config) Validate() error {
-	v := &validator{usedBy: map[string]string{}}
+	v := &validator{usedBy: map[string]string{}, zoneByHost: map[string]string{}}
+	v.hasZones = slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.Zone != "" }) ||
+		slices.ContainsFunc(c.Coordinators, func(member Coordinator) bool { return member.Zone != "" })
 	v.checkName("cluster_name", c.ClusterName)
 	if c.CloneID != "" {
 		v.checkName("clone_id", c.CloneID)
@@ -88,10 +94,18 @@ func (v *validator) checkHost(key string, host *string) {
 	}
 }
 
-func (v *validator) checkProcess(key, name string, host *string) {
+func (v *validator) checkProcess(key, name string, host *string, zone string) {
 	v.checkName(key+".name", name)
 	v.checkUnique(key+".name", "name "+name)
 	v.checkHost(key+".host", host)
+	if zone == "" {
+		v.checkCondition(!v.hasZones, key+".zone", "is required for host %s, because another process has a zone", *host)
+		return
+	}
+	v.checkName(key+".zone", zone)
+	otherZone := cmp.Or(v.zoneByHost[*host], zone)
+	v.checkCondition(zone == otherZone || auth.IsLoopback(*host), key+".zone", "value %q, but another process on host %s has zone %q", zone, *host, otherZone)
+	v.zoneByHost[*host] = otherZone
 }
 
 func (v *validator) checkPort(key, host string, port *int, defaultPort int) {
@@ -104,7 +118,7 @@ func (v *validator) checkNodes(nodes []Node) {
 	replicaCounts := map[int]int{}
 	for index := range nodes {
 		node, key := &nodes[index], fmt.Sprintf("nodes[%d]", index)
-		v.checkProcess(key, node.Name, &node.Host)
+		v.checkProcess(key, node.Name, &node.Host, node.Zone)
 		v.checkMinimum(key+".shard", node.Shard, 1)
 		v.checkPort(key+".http_port", node.Host, &node.HTTPPort, DefaultHTTPPort)
 		v.checkPort(key+".native_port", node.Host, &node.NativePort, DefaultNativePort)
@@ -129,7 +143,7 @@ func (v *validator) checkCoordinators(c *Config) {
 	v.checkCondition(count >= 1 && count <= MaxCoordinatorCount, "coordinators", "%d entries, expected 1 to %d, or etcd_endpoints", count, MaxCoordinatorCount)
 	for index := range c.Coordinators {
 		coordinator, key := &c.Coordinators[index], fmt.Sprintf("coordinators[%d]", index)
-		v.checkProcess(key, coordinator.Name, &coordinator.Host)
+		v.checkProcess(key, coordinator.Name, &coordinator.Host, coordinator.Zone)
 		v.checkPort(key+".client_port", coordinator.Host, &coordinator.ClientPort, DefaultCoordinatorClientPort)
 		v.checkPort(key+".peer_port", coordinator.Host, &coordinator.PeerPort, DefaultCoordinatorPeerPort)
 	}

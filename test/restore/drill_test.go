@@ -154,6 +154,7 @@ func TestLocalDrillPasses(t *testing.T) {
 	for name, flags := range map[string][]string{
 		"manual rollback": {"--loss=rollback", "--coordinators=1"},
 		"cold start":      {"--loss=cold-start", "--restore=auto", "--coordinators=1"},
+		"lost zone":       {"--restore=auto", "--coordinators=3", "--fault=kill-zone", "--fault-duration=200ms"},
 		"automatic wipe":  {"--restore=auto", "--coordinators=1", "--fault=kill-leader", "--fault-duration=200ms"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -9,13 +9,13 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 )
 
-// SlowShard pauses a process for slowPauseDuration after each slowRunDuration. The pause is too short for a failover.
+// SlowLeader and SlowShard pause a process for slowPauseDuration after each slowRunDuration. The pause is too short for a failover.
 const (
 	slowPauseDuration = 240 * time.Millisecond
 	slowRunDuration   = 10 * time.Millisecond
 )
 
-// injectFault applies Options.Fault to the shard or the etcd ensemble, and undoes it after Options.FaultDuration.
+// injectFault applies Options.Fault to the shard, the etcd ensemble or a zone, and undoes it after Options.FaultDuration.
 func (s *shardLoad) injectFault(ctx context.Context) error {
 	options := s.load.options
 	err := waitUntil(ctx, options.Timeout, func() (bool, error) {
@@ -32,6 +32,9 @@ func (s *shardLoad) injectFault(ctx context.Context) error {
 	for _, process := range processes {
 		names = append(names, process.Name)
 	}
+	if fault := options.Fault; fault == KillZone || fault == FreezeZone {
+		names = []string{fmt.Sprintf("the %d processes of zone %s", len(processes), processes[0].Zone)}
+	}
 	endTime := time.Now().Add(options.FaultDuration)
 	s.load.reporter.addInterval(EventFault, endTime,
 		fmt.Sprintf("%s: %s, for %s", options.Fault, strings.Join(names, " and "), options.FaultDuration))
@@ -42,9 +45,9 @@ func (s *shardLoad) injectFault(ctx context.Context) error {
 
 func applyFault(ctx context.Context, fault Fault, process *localcluster.Process, endTime time.Time) error {
 	switch fault {
-	case FreezeLeader, FreezeReplica, FreezeCoordinator, FreezeQuorum:
+	case FreezeLeader, FreezeReplica, FreezeCoordinator, FreezeZone, FreezeQuorum:
 		return pauseUntil(ctx, process, endTime)
-	case SlowShard:
+	case SlowLeader, SlowShard:
 		for time.Now().Before(endTime) {
 			if err := pauseUntil(ctx, process, time.Now().Add(slowPauseDuration)); err != nil {
 				return err
@@ -77,9 +80,15 @@ func (s *shardLoad) chooseFaultyProcesses(ctx context.Context) ([]*localcluster.
 	case KillCoordinator, FreezeCoordinator:
 		process, err := s.load.target.findCoordinatorLeader(ctx)
 		return []*localcluster.Process{process}, err
+	case KillZone, FreezeZone:
+		process, err := s.load.target.findCoordinatorLeader(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return s.load.target.Processes.ListZoneProcesses(process.Zone), nil
 	case AbsentHolder:
 		return []*localcluster.Process{s.absentHolder}, nil
-	case KillLeader, FreezeLeader:
+	case KillLeader, FreezeLeader, SlowLeader:
 		offsets = []int{0}
 	case KillReplica, FreezeReplica:
 		offsets = []int{1}

@@ -15,6 +15,11 @@ func RunLocal(ctx context.Context, clusterOptions localcluster.Options, options 
 	if err := options.validate(options.LastShard, true); err != nil {
 		return nil, err
 	}
+	if options.Fault == KillZone || options.Fault == FreezeZone {
+		if clusterOptions.HasZones = true; clusterOptions.Coordinators != 0 && !localcluster.CanSurviveZoneLoss(clusterOptions.Coordinators) {
+			return nil, fmt.Errorf("fault %s needs 3 or 5 coordinators, but there are %d", options.Fault, clusterOptions.Coordinators)
+		}
+	}
 	clusterOptions.Restore = config.RestoreAuto
 	if options.ManualRestore {
 		clusterOptions.Restore = config.RestoreManual

@@ -30,7 +30,7 @@ const (
 	LossNone      Loss = "none"       // No damage: the drill measures only the drain.
 )
 
-// Fault is a process failure in shard 1 or the etcd ensemble.
+// Fault is a process failure in shard 1, the etcd ensemble or a zone.
 type Fault string
 
 // The faults. Each lasts for Options.FaultDuration, from the middle of the drain unless stated otherwise.
@@ -41,6 +41,9 @@ const (
 	FreezeReplica     Fault = "freeze-replica"
 	KillCoordinator   Fault = "kill-coordinator"
 	FreezeCoordinator Fault = "freeze-coordinator"
+	SlowLeader        Fault = "slow-leader" // The leader runs for 4% of the time.
+	KillZone          Fault = "kill-zone"   // The zone of the etcd leader: its coordinators, and one replica of each shard.
+	FreezeZone        Fault = "freeze-zone"
 	KillQuorum        Fault = "kill-quorum" // The leader and one other replica.
 	FreezeQuorum      Fault = "freeze-quorum"
 	SlowShard         Fault = "slow-shard" // The same two replicas run for 4% of the time.
@@ -50,7 +53,7 @@ const (
 )
 
 // MinorityFaults lists the faults that leave every quorum intact.
-var MinorityFaults = []Fault{KillLeader, FreezeLeader, KillReplica, FreezeReplica, KillCoordinator, FreezeCoordinator}
+var MinorityFaults = []Fault{KillLeader, FreezeLeader, KillReplica, FreezeReplica, KillCoordinator, FreezeCoordinator, SlowLeader, KillZone, FreezeZone}
 
 // Faults lists every Fault.
 var Faults = slices.Concat(MinorityFaults, []Fault{KillQuorum, FreezeQuorum, SlowShard, AbsentHolder})

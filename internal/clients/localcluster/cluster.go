@@ -41,6 +41,8 @@ type Options struct {
 	StandardPorts bool
 	// Secure generates certificates and the users admin, writer and reader, and uses TLS everywhere.
 	Secure bool
+	// HasZones gives a new cluster the zones a, b and c. Each has one replica of each shard, and every third coordinator.
+	HasZones bool
 	// NodeCores is the GOMAXPROCS of each node. The default divides the machine, with at least 2 each.
 	NodeCores int
 	// PinCores binds each node to NodeCores (default 2) CPUs of its own, and the coordinators to the
@@ -49,6 +51,11 @@ type Options struct {
 	Configure func(*config.Config) // Changes the configuration before it is saved.
 	// OnExit is called when a process ends without a call to Kill or Terminate.
 	OnExit func(process *Process, err error)
+}
+
+// CanSurviveZoneLoss reports whether coordinatorCount coordinators in three zones keep their quorum without any one zone.
+func CanSurviveZoneLoss(coordinatorCount int) bool {
+	return coordinatorCount == 3 || coordinatorCount == 5
 }
 
 // Cluster is a running local cluster.
@@ -140,6 +147,8 @@ func (c *Cluster) writeConfig() (err error) {
 		return err
 	} else if err := checkReuse(c.Config, options); err != nil {
 		return fmt.Errorf("%s: %w", c.ConfigPath, err)
+	} else {
+		options.HasZones = c.Config.Nodes[0].Zone != ""
 	}
 	c.Config.Restore = cmp.Or(options.Restore, c.Config.Restore)
 	if err := c.appendHosts(options); err != nil {
@@ -187,11 +196,13 @@ func (c *Cluster) createProcesses() (err error) {
 		clientOptions.Address = member.HTTPAddress
 		node := &Node{Process: c.newProcess(binary, "server", member.Name), Shard: member.Shard,
 			HTTPAddress: member.HTTPAddress, NativeAddress: member.NativeAddress, ClientOptions: clientOptions}
+		node.Zone = member.Zone
 		node.checkReady = func(ctx context.Context) error { return node.requestPath(ctx, "/health/ready") }
 		c.Nodes = append(c.Nodes, node)
 	}
 	for _, member := range c.Config.Coordinators {
 		process := c.newProcess(binary, "coordinator", member.Name)
+		process.Zone = member.Zone
 		endpoint := config.JoinAddress(member.Host, member.ClientPort)
 		process.checkReady = func(ctx context.Context) error { return coordinator.CheckMember(ctx, c.Config, member) }
 		c.Coordinators = append(c.Coordinators, &Coordinator{Process: process, Endpoint: endpoint})

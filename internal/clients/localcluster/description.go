@@ -20,6 +20,7 @@ type Description struct {
 // ProcessDescription is one node or coordinator in cluster.json.
 type ProcessDescription struct {
 	Name          string   `json:"name"`
+	Zone          string   `json:"zone,omitempty"`
 	Shard         int      `json:"shard,omitempty"`
 	HTTP          string   `json:"http,omitempty"`
 	Native        string   `json:"native,omitempty"`
@@ -32,11 +33,11 @@ type ProcessDescription struct {
 func (c *Cluster) writeDescription() error {
 	var description Description
 	for _, node := range c.Nodes {
-		description.Nodes = append(description.Nodes, ProcessDescription{Name: node.Name, Shard: node.Shard, HTTP: node.HTTPAddress,
+		description.Nodes = append(description.Nodes, ProcessDescription{Name: node.Name, Zone: node.Zone, Shard: node.Shard, HTTP: node.HTTPAddress,
 			Native: node.NativeAddress, PID: node.GetPID(), DataDirectory: node.DataDirectory, Command: node.Command})
 	}
 	for _, member := range c.Coordinators {
-		description.Coordinators = append(description.Coordinators, ProcessDescription{Name: member.Name, Endpoint: member.Endpoint,
+		description.Coordinators = append(description.Coordinators, ProcessDescription{Name: member.Name, Zone: member.Zone, Endpoint: member.Endpoint,
 			PID: member.GetPID(), DataDirectory: member.DataDirectory, Command: member.Command})
 	}
 	data, err := json.MarshalIndent(description, "", "  ")

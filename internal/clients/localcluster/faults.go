@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -34,6 +35,11 @@ func (c *Cluster) LaunchAll(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// ListZoneProcesses returns the coordinators and the nodes of zone.
+func (c *Cluster) ListZoneProcesses(zone string) []*Process {
+	return slices.DeleteFunc(append(c.listCoordinatorProcesses(), c.listNodeProcesses()...), func(process *Process) bool { return process.Zone != zone })
 }
 
 // KillCoordinators kills every coordinator.

@@ -32,11 +32,23 @@ type portAllocator struct {
 func (c *Cluster) appendHosts(options Options) error {
 	allocator := portAllocator{cluster: c, isUsed: map[int]bool{}, nextPort: options.BasePort, isContiguous: options.BasePort != 0}
 	hasStandardPorts := options.StandardPorts && options.BasePort == 0 && len(c.Config.Nodes) == 0
+	chooseZone := func(index int) string {
+		switch replica := index % topology.ReplicaCount; {
+		case !options.HasZones:
+			return ""
+		case replica < len(c.Config.Nodes):
+			return c.Config.Nodes[replica].Zone
+		default:
+			return string(rune('a' + replica))
+		}
+	}
 	for len(c.Config.Nodes) < options.Shards*topology.ReplicaCount {
-		c.Config.AppendNode(config.LoopbackHost)
+		zone := chooseZone(len(c.Config.Nodes))
+		c.Config.AppendNode(config.LoopbackHost).Zone = zone
 	}
 	for len(c.Config.Coordinators) < options.Coordinators {
-		c.Config.AppendCoordinator(config.LoopbackHost)
+		zone := chooseZone(len(c.Config.Coordinators))
+		c.Config.AppendCoordinator(config.LoopbackHost).Zone = zone
 	}
 	if hasStandardPorts && len(c.Config.Nodes) > 0 && len(c.Config.Coordinators) > 0 {
 		c.Config.Nodes[0].HTTPPort, c.Config.Nodes[0].NativePort = config.DefaultHTTPPort, config.DefaultNativePort

@@ -27,6 +27,7 @@ const (
 
 // Process is one child, across its restarts. Calls that start or stop it must not overlap.
 type Process struct {
+	Zone          string // Empty in a cluster without zones.
 	Name          string
 	DataDirectory string
 	LogPath       string   // Output is appended across restarts.

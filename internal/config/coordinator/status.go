@@ -19,6 +19,7 @@ const statusTimeout = time.Second
 // MemberStatus describes one etcd endpoint.
 type MemberStatus struct {
 	Name      string `json:"name"`
+	Zone      string `json:"zone,omitempty"`
 	HasQuorum bool   `json:"has_quorum"` // It answers, and knows a leader.
 	SizeBytes int64  `json:"size_bytes"`
 	Error     string `json:"error,omitempty"` // Includes alarms, such as NOSPACE.
@@ -43,7 +44,7 @@ func (m *Monitor) ListMembers(ctx context.Context, cluster *config.Config, clien
 	for index, endpoint := range endpoints {
 		member := &members[index]
 		if member.Name = endpoint; len(cluster.Coordinators) > 0 {
-			member.Name = cluster.Coordinators[index].Name
+			member.Name, member.Zone = cluster.Coordinators[index].Name, cluster.Coordinators[index].Zone
 		}
 		group.Go(func() {
 			status, err := client.Status(statusContext, endpoint)

@@ -14,8 +14,9 @@ const ReplicaCount = 3
 // Node is one storage node.
 type Node struct {
 	Name          string
-	Shard         int // From 1.
-	Replica       int // Index within the shard, from 0.
+	Shard         int    // From 1.
+	Replica       int    // Index within the shard, from 0.
+	Zone          string // Empty in a cluster without zones.
 	PeerAddress   string
 	HTTPAddress   string
 	NativeAddress string
@@ -79,13 +80,14 @@ func CheckClusterName(name, clusterName string) error {
 	return nil
 }
 
-// WithAddresses returns a copy in which each node that updated has too takes its addresses from there.
+// WithAddresses returns a copy in which each node that updated has too takes its addresses and its zone from there.
 func (t *Topology) WithAddresses(updated *Topology) *Topology {
 	result := *t
 	result.Shards = slices.Clone(t.Shards)
 	for _, source := range updated.ListNodes() {
 		if node, found := t.FindNode(source.Name); found {
 			node.PeerAddress, node.HTTPAddress, node.NativeAddress = source.PeerAddress, source.HTTPAddress, source.NativeAddress
+			node.Zone = source.Zone
 			result.Shards[node.Shard-1][node.Replica] = node
 		}
 	}

@@ -66,6 +66,7 @@ func evaluateCluster(observed observation) *ClusterStatus {
 			restores = append(restores, e.reports[node.Name].Restores...)
 		}
 	}
+	e.evaluateZones()
 	e.evaluateCatalog()
 	tableNames := map[string]string{catalog.ReportGroup.Table: CatalogName}
 	for _, table := range e.tables {
@@ -87,11 +88,9 @@ func evaluateCluster(observed observation) *ClusterStatus {
 const mismatchAction = `Give all nodes the same ones: see "Mismatches" in docs/upgrades.md.`
 
 // getSortKey orders critical problems before degraded ones. A mismatch precedes both, because the problems that it causes advise force flags.
-func getSortKey(problem Problem) Health {
-	if problem.Action == mismatchAction {
-		return ""
-	}
-	return problem.Health
+// The outage of a zone precedes the degraded problems, most of which it causes.
+func getSortKey(problem Problem) int {
+	return slices.Index([]bool{problem.Action == mismatchAction, problem.Health == Critical, problem.Action == zoneOutageAction, true}, true)
 }
 
 // namesUnknownFormat reports whether description, which can come from another node, has an error about data of a later release.
@@ -179,7 +178,7 @@ const diskAdvice = `Check its disk. To replace it, see "Disk lost" in docs/runbo
 
 func (e *evaluator) evaluateNode(node topology.Node) {
 	report := e.reports[node.Name]
-	status := NodeStatus{Name: node.Name, Address: node.HTTPAddress, State: StateInSync, Version: report.Version, StartTime: report.StartTime,
+	status := NodeStatus{Name: node.Name, Zone: node.Zone, Address: node.HTTPAddress, State: StateInSync, Version: report.Version, StartTime: report.StartTime,
 		DiskFreeBytes: report.DiskFreeBytes, DiskTotalBytes: report.DiskTotalBytes}
 	addProblem := func(description, action string) {
 		e.addProblem(Problem{Health: Degraded, Shards: []int{node.Shard}, Node: node.Name, Description: description, Action: action})

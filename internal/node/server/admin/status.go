@@ -45,6 +45,7 @@ type ClusterStatus struct {
 	Problems     []Problem                  `json:"problems"` // The critical ones come first.
 	Notices      []Notice                   `json:"notices,omitempty"`
 	Coordinators []coordinator.MemberStatus `json:"coordinators"`
+	Zones        []ZoneStatus               `json:"zones,omitempty"`
 	Tables       []TableStatus              `json:"tables"`
 	Shards       []ShardStatus              `json:"shards"`
 	Restores     []GroupRestore             `json:"restores"` // The most recent, newest first.
@@ -66,11 +67,21 @@ type Problem struct {
 	Action      string   `json:"action"`
 }
 
-// Notice is a property of a table that its owner must know, and that does not lower Health.
+// Notice is a property of a table, or of the cluster if Table is empty, that its owner must know, and that does not lower Health.
 type Notice struct {
 	Table       string `json:"table"`
 	Description string `json:"description"`
 	Action      string `json:"action"`
+}
+
+// ZoneStatus counts the processes of one zone.
+type ZoneStatus struct {
+	Name                    string `json:"name"`
+	NodeCount               int    `json:"node_count"`
+	ReachableNodeCount      int    `json:"reachable_node_count"`
+	CoordinatorCount        int    `json:"coordinator_count"`
+	WorkingCoordinatorCount int    `json:"working_coordinator_count"`
+	LeaderCount             int    `json:"leader_count"` // The sum over its nodes.
 }
 
 // TableStatus sums one table over its shards, counting one replica of each.
@@ -95,6 +106,7 @@ type ShardStatus struct {
 // NodeStatus is one node, over all tables.
 type NodeStatus struct {
 	Name           string    `json:"name"`
+	Zone           string    `json:"zone,omitempty"`
 	Address        string    `json:"address"`
 	State          string    `json:"state"`
 	Version        string    `json:"version,omitempty"`

@@ -73,7 +73,7 @@ function createReplica(node) {
   const details = isReachable
     ? [`${formatQuantity(node.row_count, "row")}, ${formatBytes(node.size_bytes)}`, `lag ${formatLag(node.lag_seconds)}`, `${formatBytes(node.disk_free_bytes)} free`]
     : [];
-  return createElement("div", { class: "replica", "data-state": node.state, title: [node.name, node.state, node.address, ...details].join("\n") },
+  return createElement("div", { class: "replica", "data-state": node.state, title: [node.name, node.state, node.address, ...(node.zone ? [`zone ${node.zone}`] : []), ...details].join("\n") },
     createElement("strong", {}, `${STATE_SYMBOLS[node.state]} ${node.name}${node.leader_count > 0 ? " ★" : ""}`),
     createElement("span", { class: "detail" }, node.state),
     createElement("span", { class: "parts" }, isReachable ? formatQuantity(node.part_count, "part") : "no answer"),
@@ -122,7 +122,7 @@ function renderStatus(status, previous) {
     (status.is_finalized ? "" : " The upgrade is not finalized.");
   renderBanner(status.health, status.health, `${status.summary}.`);
   renderTotals(status, rates);
-  renderProblems([...status.problems, ...(status.notices ?? []).map((notice) => ({ ...notice, health: "", location: notice.table }))]);
+  renderProblems([...status.problems, ...(status.notices ?? []).map((notice) => ({ ...notice, health: "", location: notice.table || "cluster" }))]);
   renderShards(status.shards, rates);
   renderTables(status);
 }
