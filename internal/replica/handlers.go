@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/recovery"
@@ -14,7 +17,8 @@ func (h *Host) registerHandlers() {
 	server := h.config.PeerServer
 	linkMethod.Handle(server, h.handleLink)
 	shard.SubmitMethod.Handle(server, h.handleSubmit)
-	h.config.Shards.SetLocalReplica(h.node, h.handleSubmit)
+	shard.DigestSeedMethod.Handle(server, h.handleDigestSeed)
+	h.config.Shards.SetLocalReplica(h.node, h.handleSubmit, h.handleDigestSeed)
 	h.config.Shards.HandleRelays(server)
 	shard.RestoreMethod.Handle(server, h.handleRestore)
 	shard.StatusMethod.Handle(server, func(ctx context.Context, request *shard.StatusRequest) (*[]shard.GroupStatus, error) {
@@ -57,4 +61,17 @@ func (h *Host) handleSubmit(ctx context.Context, request *shard.SubmitRequest) (
 	}
 	reply, err := g.submit(ctx, h.config.Shards.ConfirmStagingFailure(ctx, g.id, &request.Request))
 	return &reply, err
+}
+
+func (h *Host) handleDigestSeed(_ context.Context, request *shard.DigestSeedRequest) (*shard.DigestSeedResponse, error) {
+	g, err := h.getGroup(request.Table)
+	if err != nil {
+		return nil, err
+	}
+	writes, err := g.journal.GetCachedIndex().FindBlockWrites(request.BlockID)
+	if len(writes) == 0 {
+		return &shard.DigestSeedResponse{}, err
+	}
+	last := slices.MaxFunc(writes, func(a, b manifest.BlockWrite) int { return cmp.Compare(a.Position.Index, b.Position.Index) })
+	return &shard.DigestSeedResponse{HasRecord: true, Seed: last.Keys.DigestSeed}, nil
 }

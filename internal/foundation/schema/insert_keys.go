@@ -14,10 +14,16 @@ type InsertKeys struct {
 	// OriginID tells apart equal inserts without a token. It is random, or derives from an insert_fallback_token. A retry within the
 	// window inherits it, even after a drop, and a replay keeps it.
 	OriginID uint64 `cbor:"4,keyasint,omitempty"`
+	// DigestSeed, if not 0, is the secret key of the hash that precedes SHA-256 in both digests. Only an insert with a token and
+	// without a RequestID has one, from cluster format version 4. No user may see it.
+	DigestSeed uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 // HasOtherDigests reports whether the digests prove that two inserts have neither the same values nor the same input.
 func (k InsertKeys) HasOtherDigests(other InsertKeys) bool {
+	if k.DigestSeed != other.DigestSeed {
+		return false
+	}
 	hasSameInput := k.InputDigest == other.InputDigest && k.InputDigest != Digest{}
 	if k.InputDigest != other.InputDigest && keyID(k.InputDigest[:]) == keyID(other.InputDigest[:]) {
 		return true

@@ -58,16 +58,17 @@ func NewClient(nodes *topology.Topology, peers *peer.Client) *Client {
 	return &Client{topology: nodes, peers: peers}
 }
 
-// localReplica is the handler of SubmitMethod in the client's own process.
+// localReplica has the handlers of SubmitMethod and DigestSeedMethod in the client's own process.
 type localReplica struct {
-	node   topology.Node
-	submit func(context.Context, *SubmitRequest) (*replication.Reply, error)
+	node           topology.Node
+	submit         func(context.Context, *SubmitRequest) (*replication.Reply, error)
+	findDigestSeed digestSeedHandler
 }
 
 // SetLocalReplica lets the requests of each insert reach the client's own node without an RPC. submit handles
 // SubmitMethod for node. It must return when its context ends, and must not modify a request.
-func (c *Client) SetLocalReplica(node topology.Node, submit func(context.Context, *SubmitRequest) (*replication.Reply, error)) {
-	c.local.Store(&localReplica{node: node, submit: submit})
+func (c *Client) SetLocalReplica(node topology.Node, submit func(context.Context, *SubmitRequest) (*replication.Reply, error), findDigestSeed digestSeedHandler) {
+	c.local.Store(&localReplica{node: node, submit: submit, findDigestSeed: findDigestSeed})
 }
 
 // callReplica calls SubmitMethod. Only the requests of an insert skip the copy that an RPC makes, because

@@ -3,7 +3,7 @@ package shard
 // Upper bounds of the encoded size of an insert's log entry, which has to fit in one registry transaction.
 const (
 	maxInsertBytes = 1 << 20
-	bytesPerBlock  = 92
+	bytesPerBlock  = 160
 	bytesPerPart   = 45 // Without the partition ID.
 	bytesPerShare  = 3
 )

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 
 	"lodestone.example/lodestone.git/internal/format"
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -102,6 +103,7 @@ func (s *Service) Begin(ctx context.Context, table *schema.Table, options Option
 	}
 	switch insert.input.Kind {
 	case identity.Token:
+		insert.input.GetDigestSeed = sync.OnceValue(insert.selectDigestSeed)
 		insert.hasher = insertid.NewHasher(&insert.input, nil)
 	case identity.Content:
 		insert.hasher = insertid.NewHasher(&insert.input, s.contents.GetDigestKey())
@@ -187,6 +189,9 @@ func (i *Insert) ConfigureReader(options *format.ReaderOptions) {
 func (i *Insert) Attach(admission *Admission) error {
 	i.admission, admission.isAttached = admission, true
 	admission.setPriority(i.options.Priority)
+	if i.input.GetDigestSeed != nil {
+		i.input.GetDigestSeed() // It can wait for another node, which must not occupy a CPU slot.
+	}
 	return admission.acquireCPU()
 }
 

@@ -18,6 +18,8 @@ const (
 	// reservedIndexFlag says that the last field is ReservedIndex instead of SourceVersion. Only a replay sets the latter.
 	reservedIndexFlag
 	assignmentHashFlag
+	// digestSeedFlag says that the field of Keys.RequestID begins with Keys.DigestSeed instead.
+	digestSeedFlag
 )
 
 // measureInserts returns the size of the blocks that hold count inserts.
@@ -37,6 +39,10 @@ func appendInsert(buffer []byte, insert Insert) []byte {
 	}
 	if lastField == 0 && insert.ReservedIndex != 0 {
 		flags, lastField = flags|reservedIndexFlag, insert.ReservedIndex
+	}
+	if insert.Keys.DigestSeed != 0 {
+		flags |= digestSeedFlag
+		binary.LittleEndian.PutUint64(insert.Keys.RequestID[:], insert.Keys.DigestSeed)
 	}
 	buffer = append(append(buffer, insert.BlockID[:]...), insert.ContentHash[:]...)
 	buffer = binary.LittleEndian.AppendUint64(buffer, insert.RowCount)
@@ -62,6 +68,9 @@ func parseInsert(record *[insertBytes]byte) Insert {
 	}
 	insert.Keys.ValueDigest, insert.Keys.InputDigest = [16]byte(record[77:]), [16]byte(record[93:])
 	insert.Keys.RequestID, insert.Keys.OriginID = [16]byte(record[109:]), binary.LittleEndian.Uint64(record[125:])
+	if flags&digestSeedFlag != 0 {
+		insert.Keys.RequestID, insert.Keys.DigestSeed = [16]byte{}, binary.LittleEndian.Uint64(record[109:])
+	}
 	if lastField := binary.LittleEndian.Uint64(record[133:]); flags&reservedIndexFlag != 0 {
 		insert.ReservedIndex = lastField
 	} else {

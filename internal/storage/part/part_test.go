@@ -293,6 +293,18 @@ func TestGoldenFile(t *testing.T) {
 	checkGoldenFile(t, "testdata/version4", identity, block)
 }
 
+func TestInsertRecordKeepsDigestSeed(t *testing.T) {
+	identity, block := newGoldenPart()
+	identity.Inserts[0].Keys = schema.InsertKeys{ValueDigest: schema.Digest{11}, DigestSeed: 1<<63 + 12}
+	data, err := part.Build(nil, identity, block)
+	require.NoError(t, err)
+	inserts, err := parttest.NewStore(part.CacheOptions{}).Write(t, data, 300).ListInserts()
+	require.NoError(t, err)
+	if actual, expected := inserts[0].Keys, identity.Inserts[0].Keys; actual != expected {
+		t.Errorf("keys %v, expected %v", actual, expected)
+	}
+}
+
 func checkGoldenFile(t *testing.T, pathPrefix string, identity part.Identity, block *column.Block) {
 	current, err := part.Build(nil, identity, block)
 	require.NoError(t, err)

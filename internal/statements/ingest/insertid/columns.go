@@ -1,7 +1,9 @@
 package insertid
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
+	"hash"
 	"math"
 	"slices"
 	"sync"
@@ -37,7 +39,10 @@ type ColumnSetHasher struct {
 	hashes      column.Fixed[uint64]
 	valueHashes []uint64
 
-	valueKeys, rowKeys []byte // The buffers of digestStrings.
+	newSecureHash func() hash.Hash
+	// valueKeys and rowKeys are the buffers of digestStrings.
+	valueKeys []stringKey
+	rowKeys   [1024]stringKey
 }
 
 type columnHasher struct {
@@ -52,7 +57,13 @@ type columnHasher struct {
 var columnSetHashers = sync.Pool{New: func() any { return new(ColumnSetHasher) }}
 
 // NewColumnSetHasher returns a hasher from a pool. The caller must call Release.
-func NewColumnSetHasher() *ColumnSetHasher { return columnSetHashers.Get().(*ColumnSetHasher) }
+func NewColumnSetHasher() *ColumnSetHasher { return newColumnSetHasher(sha256.New) }
+
+func newColumnSetHasher(newSecureHash func() hash.Hash) *ColumnSetHasher {
+	h := columnSetHashers.Get().(*ColumnSetHasher)
+	h.newSecureHash = newSecureHash
+	return h
+}
 
 // AddOmittedValues adds the values of the rows that have 1 in missing, or of all if that is nil. The rows of vector begin at firstRow
 // of the insert. The sum of such a hasher covers no row count.
@@ -72,7 +83,7 @@ func (h *ColumnSetHasher) ListColumnIDs() (ids []schema.ColumnID) {
 	return ids
 }
 
-// SummarizeDigests returns the SHA-256 hashes of the included columns.
+// SummarizeDigests returns the secure hashes of the included columns.
 func (h *ColumnSetHasher) SummarizeDigests(isIncluded func(schema.ColumnID) bool) []byte {
 	return h.summarizeColumns(isIncluded, appendStreamDigest)
 }
@@ -143,16 +154,16 @@ func (h *ColumnSetHasher) Release() {
 	for _, hasher := range h.columns {
 		h.freeStreams = append(h.freeStreams, hasher.streams...)
 	}
-	h.columns, h.rowCount = h.columns[:0], 0
+	h.columns, h.rowCount, h.newSecureHash = h.columns[:0], 0, nil
 	columnSetHashers.Put(h)
 }
 
 func appendStreamHash(summary []byte, stream *streamHasher) []byte {
-	var hash [16]byte
+	var sum [16]byte
 	if stream != nil {
-		hash = stream.fast.Sum128().Bytes()
+		sum = stream.fast.Sum128().Bytes()
 	}
-	return append(summary, hash[:]...)
+	return append(summary, sum[:]...)
 }
 
 // addRange records that rows [start, end) of the current batch supplied a value.
@@ -166,7 +177,7 @@ func (h *ColumnSetHasher) addRange(hasher *columnHasher, start, end uint64) {
 		hasher.rangeEnd = end
 	default:
 		if hasher.ranges == nil {
-			hasher.ranges = newStreamHasher()
+			hasher.ranges = newStreamHasher(h.newSecureHash())
 		}
 		var bounds [16]byte
 		binary.LittleEndian.PutUint64(bounds[:], hasher.rangeStart)
@@ -187,9 +198,9 @@ func (h *ColumnSetHasher) takeNextStream(hasher *columnHasher) *streamHasher {
 		if last := len(h.freeStreams) - 1; last >= 0 {
 			stream, h.freeStreams = h.freeStreams[last], h.freeStreams[:last]
 			stream.fast.Reset()
-			stream.secure.Reset()
+			stream.secure = h.newSecureHash()
 		} else {
-			stream = newStreamHasher()
+			stream = newStreamHasher(h.newSecureHash())
 		}
 		hasher.streams = append(hasher.streams, stream)
 	}

@@ -45,7 +45,7 @@ type Hasher struct {
 func NewHasher(input *Input, digestKey *[16]byte) *Hasher {
 	table := input.Table
 	newValueHasher := func() *valueHasher {
-		return &valueHasher{deduplication: &table.Deduplication, allowsRounding: input.Kind == identity.Token, supplied: NewColumnSetHasher()}
+		return &valueHasher{deduplication: &table.Deduplication, allowsRounding: input.Kind == identity.Token, supplied: newColumnSetHasher(input.newSecureHash)}
 	}
 	h := &Hasher{input: input, values: newValueHasher()}
 	if input.IsUnordered {
@@ -89,7 +89,7 @@ func (h *Hasher) SumValues(endID schema.ColumnID) schema.ContentHash { return h.
 
 // ComputeKeys returns the digests under token, which can be empty. That of the input is set only if inputHash is.
 func (h *Hasher) ComputeKeys(token string, inputHash schema.ContentHash) schema.InsertKeys {
-	keys := schema.InsertKeys{ValueDigest: ComputeDigest(token, h.values.summarizeDigests())}
+	keys := schema.InsertKeys{ValueDigest: ComputeDigest(token, h.values.summarizeDigests()), DigestSeed: h.input.getDigestSeed()}
 	if inputHash != (schema.ContentHash{}) {
 		keys.InputDigest = h.input.computeDigest(token)
 	}

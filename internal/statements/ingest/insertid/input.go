@@ -43,6 +43,10 @@ type Input struct {
 	// ConvertsDroppedField says that a field has another type than its dropped column. Its hash can then differ from that before the drop.
 	ConvertsDroppedField bool
 
+	// GetDigestSeed, if not nil, returns the schema.InsertKeys.DigestSeed, and the same in each call. The first can block.
+	GetDigestSeed func() uint64
+	digestKey     *[32]byte // From the seed.
+
 	hasher *streamHasher // Of the bytes. Nil if they are not hashed.
 	// description has everything else that decides the values, besides the table.
 	description string
@@ -98,7 +102,7 @@ func (s *Input) HashStream(formatName string, data io.Reader, options *format.Re
 		s.hasExpression = true
 		return evaluateExpression(text, t)
 	}
-	s.hasher, s.isStream = newStreamHasher(), true
+	s.hasher, s.isStream = newStreamHasher(s.newSecureHash()), true
 	s.description = fmt.Sprintf("%s %q %d %d %d %d %d", name, s.Columns,
 		options.CSVDelimiter, options.SkipFirstCSVLines, options.SkipFirstTSVLines, options.CSVHeaderDetection, options.TSVHeaderDetection)
 	// These options can change the values of an added column alone.
@@ -112,7 +116,7 @@ func (s *Input) HashBlock(fields []column.Field, block *column.Block) {
 		return
 	}
 	if s.hasher == nil {
-		s.hasher, s.description = newStreamHasher(), s.describeSuppliedKinds()
+		s.hasher, s.description = newStreamHasher(s.newSecureHash()), s.describeSuppliedKinds()
 	}
 	_, _ = s.hasher.Write(nativeblock.Append(nil, fields, block, nativeblock.Options{})) // A hasher never fails.
 }
@@ -193,7 +197,7 @@ func (s *Input) computeDigest(token string) schema.Digest {
 
 // ComputeInputKeys returns digests that match an attempt only by its input. It requires a ComputeHash that is not zero.
 func (s *Input) ComputeInputKeys(token string) schema.InsertKeys {
-	return schema.InsertKeys{ValueDigest: ComputeDigest(token, nil), InputDigest: s.computeDigest(token)}
+	return schema.InsertKeys{ValueDigest: ComputeDigest(token, nil), InputDigest: s.computeDigest(token), DigestSeed: s.getDigestSeed()}
 }
 
 // CoverSkippedBytes returns valueHash and valueDigest combined with those of the bytes, if those have a skipped field and are a stream

@@ -28,7 +28,8 @@ func (h *Hasher) addOlderIdentities(current Identity) iter.Seq[Identity] {
 				return yield(writable)
 			}
 			older := writable
-			older.Keys, older.Refusal = schema.InsertKeys{ValueDigest: ComputeDigest("", nil)}, errRoundedValues // No record with digests matches.
+			older.Keys = schema.InsertKeys{ValueDigest: ComputeDigest("", nil), DigestSeed: writable.Keys.DigestSeed} // No record with digests matches.
+			older.Refusal = errRoundedValues
 			return yield(older) && yield(writable)
 		}
 		replaceInputHash := func(valueHash schema.ContentHash, refusal error) Identity {

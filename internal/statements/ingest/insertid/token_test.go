@@ -1,6 +1,7 @@
 package insertid
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -57,6 +58,35 @@ func TestKeyedDigestTellsApartEqualSums(t *testing.T) {
 		"retry in another order":  {computeKeys(key, 2, 1), false},
 		"retry without a key":     {computeKeys(nil, 1, 2), false},
 		"retry under another key": {computeKeys(otherKey, 1, 2), false},
+	} {
+		if actual := stored.HasOtherDigests(c.keys); actual != c.expectedIsOther || c.keys.HasOtherDigests(stored) != actual {
+			t.Errorf("%s: HasOtherDigests returned %t, expected %t", name, actual, c.expectedIsOther)
+		}
+	}
+}
+
+func TestSeededDigestsAreComparableOnlyUnderOneSeed(t *testing.T) {
+	table := &schema.Table{Columns: []schema.Column{{ID: 1, Name: "x", Type: column.UInt8}}}
+	computeKeys := func(seed uint64, values ...uint8) schema.InsertKeys {
+		input := Input{Table: table, Kind: identity.Token, Token: "token", GetDigestSeed: func() uint64 { return seed }}
+		return hashVector(t, input, nil, column.NewFixed(values...)).MakeTokenIdentity().Keys
+	}
+	seed := DeriveDigestSeed(&[16]byte{1}, "token")
+	stored := computeKeys(seed, 1, 2)
+	if actual, expected := fmt.Sprintf("%x %x", stored.DigestSeed, stored.ValueDigest), "3212b6af4a90a892 8ccae26e923115c25ae689182e1ff23c"; actual != expected {
+		t.Errorf("the seed and the digest are %s, expected the stored %s", actual, expected)
+	}
+	if stored.ValueDigest == computeKeys(seed+1, 1, 2).ValueDigest {
+		t.Error("the digest does not depend on the seed")
+	}
+	for name, c := range map[string]struct {
+		keys            schema.InsertKeys
+		expectedIsOther bool
+	}{
+		"other rows":               {computeKeys(seed, 2, 1), true},
+		"retry":                    {computeKeys(seed, 1, 2), false},
+		"retry without a seed":     {computeKeys(0, 1, 2), false},
+		"retry under another seed": {computeKeys(seed+1, 1, 2), false},
 	} {
 		if actual := stored.HasOtherDigests(c.keys); actual != c.expectedIsOther || c.keys.HasOtherDigests(stored) != actual {
 			t.Errorf("%s: HasOtherDigests returned %t, expected %t", name, actual, c.expectedIsOther)

@@ -1,0 +1,26 @@
+package ingest
+
+import (
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/protocol/identity"
+	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
+)
+
+// selectDigestSeed returns the schema.InsertKeys.DigestSeed of an insert with a token.
+//
+// Digests are comparable only under one seed, and the input cannot be read twice. A token with a record therefore takes the
+// seed of that record: 0 if it is from before finalization, or that of a key which the catalog has lost. If the record
+// is missed, a retry still matches it by its content hash.
+func (i *Insert) selectDigestSeed() uint64 {
+	clusterKey := i.service.contents.GetDigestKey()
+	if clusterKey == nil || i.options.IsUnordered || i.service.config.FormatVersion.Get() < clusterformat.Version4 {
+		return 0
+	}
+	token := i.input.GetToken()
+	blockID := identity.MakeTokenID(token)
+	request := i.makeRequest(insertid.Identity{RoutingID: blockID})
+	if seed, hasRecord := i.service.config.Shards.FindDigestSeed(i.ctx, request.GetGroup(), blockID); hasRecord {
+		return seed
+	}
+	return insertid.DeriveDigestSeed(clusterKey, token)
+}
