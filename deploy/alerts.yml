@@ -103,6 +103,13 @@ groups:
         annotations:
           summary: "A partition of {{ $labels.table }} has {{ $value }} parts on {{ $labels.instance }}"
           runbook: First look
+      - alert: LodestoneTableMergesBehind
+        expr: lodestone_replica_unmerged_parts > 200000
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.table }} has {{ $value }} unmerged parts on {{ $labels.instance }}"
+          runbook: First look
       - alert: LodestoneInsertsRefused
         expr: rate(lodestone_insert_overload_refusals_total[5m]) > 0
         for: 15m

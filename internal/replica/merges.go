@@ -10,7 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
-	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/protocol/mergeplan"
 	"lodestone.example/lodestone.git/internal/replica/diskbudget"
 	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/storage/merge"
@@ -56,7 +56,7 @@ func (m *mergeScheduler) wake() {
 }
 
 func getLane(job inventory.Merge) int {
-	if job.SizeBytes <= replication.SmallMergeBytes {
+	if job.SizeBytes <= mergeplan.SmallMergeBytes {
 		return smallLane
 	}
 	return largeLane

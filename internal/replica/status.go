@@ -118,7 +118,7 @@ func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 		Version: state.Version, LastIndex: machine.LastIndex, AppliedIndex: state.Index(), LeaderIndex: machine.LeaderIndex,
 		ActiveReplicaCount: machine.ActiveCount, SalvageCount: machine.SalvageCount,
 		FetchedBytes: g.fetchedBytes.Load(), InsertedRowCount: g.insertedRowCount.Load(), DiskError: machine.DiskError,
-		PartLimitError: g.machine.DescribePartLimit(),
+		PartLimitError: g.machine.DescribePartLimit(), AreMergesBehind: g.machine.AreMergesBehind(),
 	}
 	if machine.Leader >= 0 {
 		status.Leader = h.names[machine.Leader]
@@ -132,18 +132,9 @@ func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 	if !machine.IsInSync {
 		status.Delay = time.Since(g.inSyncAt)
 	}
-	for id, partition := range state.Partitions {
-		served, _ := files.GetServed(id)
-		status.PartCount, status.MaxPartsInPartition = status.PartCount+len(served), max(status.MaxPartsInPartition, len(served))
-		for _, file := range served {
-			if file.Max > partition.DetachedThrough {
-				status.HeldRowCount += file.RowCount
-			}
-		}
-		for _, expected := range partition.GetAttachedParts() {
-			status.RowCount, status.SizeBytes = status.RowCount+expected.RowCount, status.SizeBytes+expected.SizeBytes
-		}
-	}
+	totals := files.GetTotals()
+	status.PartCount, status.UnmergedPartCount, status.MaxPartsInPartition = totals.FileCount, totals.UnmergedCount, files.GetLargestFileCount()
+	status.RowCount, status.HeldRowCount, status.SizeBytes = totals.RowCount, totals.HeldRowCount, totals.SizeBytes
 	for missing := range files.IterateMissing {
 		status.MissingPartCount, status.MissingBytes = status.MissingPartCount+1, status.MissingBytes+missing.SizeBytes
 	}

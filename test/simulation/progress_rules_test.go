@@ -62,12 +62,12 @@ var handoverMutations = []mutation{
 	}}},
 }
 
-const mergesFile = "protocol/replication/merges.go"
+const mergesFile, mergeLimitsFile = "protocol/replication/merges.go", "protocol/mergeplan/limits.go"
 
 var mergeMutations = []mutation{
-	{"failed-merges-do-not-count", "two-merges-fail", "2 pending merges, expected 3", []edit{{mergesFile, "case g.failedMerges[merge.Target]:", ""}}},
-	{"large-merges-count-apart", "two-large-merges-run", "2 pending merges, expected 3", []edit{{mergesFile, "merge.SizeBytes > SmallMergeBytes", "false"}}},
-	{"large-merges-are-bounded", "two-large-merges-run", "3 pending merges, expected 2", []edit{{mergesFile, "policy.MaximumSizeBytes = SmallMergeBytes", ""}}},
+	{"failed-merges-do-not-count", "two-merges-fail", "2 pending merges, expected 3", []edit{{mergesFile, "!g.failedMerges[merge.Target]", "true"}}},
+	{"large-merges-count-apart", "two-large-merges-run", "2 pending merges, expected 3", []edit{{mergeLimitsFile, "sizeBytes <= SmallMergeBytes", "sizeBytes > 0"}}},
+	{"large-merges-are-bounded", "two-large-merges-run", "3 pending merges, expected 2", []edit{{mergeLimitsFile, "p.MaximumSizeBytes = min(p.MaximumSizeBytes, SmallMergeBytes)", ""}}},
 	{"drop-joins-sources", "sources-of-pending-merge-expire", "has 1 copies .* expected 0", []edit{{
 		"protocol/replication/table.go", "g.joinMergeSources(drop.Parts)", "drop.Parts",
 	}}},

@@ -3,6 +3,7 @@ package simulation
 import (
 	"time"
 
+	"lodestone.example/lodestone.git/internal/protocol/mergeplan"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
@@ -45,7 +46,7 @@ func runTwoLargeMergesRun(s *script, _, _, _ *node) {
 	s.holdMerges()
 	largeSizes := s.holdMatching(func(next step) bool { // It holds nothing, and changes the size that each commit declares.
 		if next.kind == requestStep && next.request.Commit != nil {
-			next.request.Commit.Insert.Parts[0].SizeBytes = replication.SmallMergeBytes
+			next.request.Commit.Insert.Parts[0].SizeBytes = mergeplan.SmallMergeBytes
 		}
 		return false
 	})

@@ -12,6 +12,7 @@ import (
 
 var throttleScenarios = []scenario{
 	{name: "merges-are-behind", adjustLimits: useSmallPartLimit, run: runMergesAreBehind},
+	{name: "table-has-too-many-parts", adjustLimits: useSmallTableLimit, run: runTableHasTooManyParts},
 	{name: "equal-insert-beside-full-partition", adjustLimits: useSmallPartLimit, run: runEqualInsertBesideFullPartition},
 	{name: "only-renewed-ticket-lasts", run: runOnlyRenewedTicketLasts},
 }
@@ -49,6 +50,27 @@ func runMergesAreBehind(s *script, r1, r2, r3 *node) {
 	} else if actual := r1.machine.DescribePartLimit(); actual != reply.Message {
 		s.fail("the status has the refusal %q, expected %q", actual, reply.Message)
 	}
+}
+
+func useSmallTableLimit(limits *replication.Limits) {
+	limits.MaxUnmergedParts, limits.MergePolicy.AgeScale = 6, time.Second
+}
+
+// No partition is near its limit, but all together are at that of the table.
+func runTableHasTooManyParts(s *script, r1, r2, r3 *node) {
+	merges := s.holdSteps(mergeStep, r1)
+	for range 7 {
+		s.saveNew("2", "3")
+	}
+	s.waitForSync(r2, r3)
+	if reply := s.reserveNewBlock("1", false); reply.Code != errcode.TooManyParts {
+		s.fail("a reservation at MaxUnmergedParts got %+v", reply)
+	} else if actual := r1.machine.DescribePartLimit(); actual != reply.Message || !r1.machine.AreMergesBehind() {
+		s.fail("the status has the refusal %q, expected %q", actual, reply.Message)
+	}
+	merges.release()
+	s.waitFor("the merges have caught up", func() bool { return !r1.machine.AreMergesBehind() })
+	s.saveNew("1")
 }
 
 // Another client is refused for longer than the window, while the partition of the repeated insert takes rows.

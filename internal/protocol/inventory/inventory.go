@@ -34,9 +34,16 @@ type Inventory struct {
 	incomplete partitionSet        // Partitions with missing parts.
 	unmerged   partitionSet        // Partitions with merges to do.
 	staging    partitionSet        // Partitions with staged files.
+	fragmented partitionSet        // See ListFragmented.
 	gapSummary *gapSummary         // Nil if it has to be computed again.
 	version    uint64
 	actions    Actions
+
+	totals                Totals
+	partitionsByFileCount map[int]int // The number of partitions that have each positive count of served files.
+	// isStagedCheckDue makes the next Reconcile look for staged files that are expired, or can supply a missing part.
+	isStagedCheckDue bool
+	firstTicket      manifest.Ticket // A lower bound of the tickets of the staged files.
 }
 
 type partition struct {
@@ -52,12 +59,15 @@ type partition struct {
 	merges          []Merge
 	orphans         []File // Files that match no expected part, but can hold rows of a missing one.
 	version         uint64 // Changes whenever served can have changed.
+	totals          Totals
+	expectedCount   int // Of the expected parts.
+	insertedCount   int // Of the attached, served files that hold one entry.
 }
 
 // New returns an inventory of the given files. Reconcile must run before it is read.
 func New(files []File, staged []StagedFile) *Inventory {
 	inventory := &Inventory{
-		partitions: map[string]*partition{}, dirty: map[string]struct{}{},
+		partitions: map[string]*partition{}, dirty: map[string]struct{}{}, partitionsByFileCount: map[int]int{},
 	}
 	for _, file := range slices.SortedFunc(slices.Values(files), compareFiles) {
 		inventory.AddFile(file)
@@ -90,16 +100,19 @@ func (v *Inventory) InvalidateAll(state *manifest.Manifest) {
 	v.Invalidate(slices.Collect(maps.Keys(v.partitions))...)
 }
 
-// InvalidateStaged makes the next Reconcile examine the partitions that have staged files.
-func (v *Inventory) InvalidateStaged() { v.Invalidate(v.staging.list()...) }
+// InvalidateStaged makes the next Reconcile judge the staged files again.
+func (v *Inventory) InvalidateStaged() { v.isStagedCheckDue = true }
 
 // AddFile records a durable file.
 func (v *Inventory) AddFile(file File) {
-	local := v.ensurePartition(file.Partition)
-	if index, found := slices.BinarySearchFunc(local.files, file, compareFiles); !found {
-		local.files = slices.Insert(local.files, index, file)
-	}
+	v.ensurePartition(file.Partition).addFile(file)
 	v.Invalidate(file.Partition)
+}
+
+func (p *partition) addFile(file File) {
+	if index, found := slices.BinarySearchFunc(p.files, file, compareFiles); !found {
+		p.files = slices.Insert(p.files, index, file)
+	}
 }
 
 // RemoveFile records that file is gone or corrupt, and reports whether the inventory had it.
@@ -120,7 +133,14 @@ func (v *Inventory) AddStagedFile(staged StagedFile) {
 		local.staged = append(local.staged, staged)
 	}
 	v.staging.setMember(staged.Partition, true)
-	v.Invalidate(staged.Partition)
+	v.firstTicket, v.isStagedCheckDue = getEarlierTicket(v.firstTicket, staged.Ticket), true
+}
+
+func getEarlierTicket(a, b manifest.Ticket) manifest.Ticket {
+	if a.Epoch < b.Epoch || a.Epoch == b.Epoch && a.Sequence < b.Sequence {
+		return a
+	}
+	return b
 }
 
 // RemoveStagedFiles forgets those of files that the inventory has.
@@ -187,10 +207,23 @@ func (p *partition) hasFile(file File) bool {
 	return found
 }
 
-// Activate gives the staged files of an insert entry that has just been applied their final names.
-func (v *Inventory) Activate(entry *manifest.Entry) {
+// ApplyInsert gives the staged files of an insert entry, which state has just applied, their final names. Its cost does not
+// depend on the size of a partition that serves all of its files and lacks none: Reconcile would only append the new file.
+func (v *Inventory) ApplyInsert(state *manifest.Manifest, entry *manifest.Entry) {
+	isOfEntry := matchTicket(entry)
 	for _, part := range entry.Insert.Parts {
-		v.activateFile(getInsertedFile(entry.Position, part), matchTicket(entry))
+		file, local, expected := getInsertedFile(entry.Position, part), v.ensurePartition(part.Partition), state.Partitions[part.Partition]
+		_, isDirty := v.dirty[part.Partition]
+		isSettled := !isDirty && len(local.missing) == 0 && len(local.files) == len(local.served) &&
+			local.expectedCount == len(expected.Parts)-1 && local.rebuiltIn == state.RebuiltIn
+		if !v.activateFile(local, file, isOfEntry) || !isSettled {
+			v.Invalidate(part.Partition)
+			continue
+		}
+		local.served, local.insertedCount = append(local.served, file), local.insertedCount+1
+		totals := local.totals
+		totals.replace(Totals{}, Totals{FileCount: 1, HeldRowCount: part.RowCount, RowCount: part.RowCount, SizeBytes: part.SizeBytes})
+		v.recordResults(state, expected, local, totals)
 	}
 }
 
@@ -198,10 +231,11 @@ func (v *Inventory) Activate(entry *manifest.Entry) {
 func (v *Inventory) ActivateExpected(state *manifest.Manifest, isSelected func(*manifest.Manifest, StagedFile, File) bool) {
 	for _, id := range v.staging.list() {
 		if expected := state.Partitions[id]; expected != nil {
+			v.Invalidate(id)
 			for _, part := range expected.Parts {
 				if part.Min == part.Max {
 					file := GetFile(state, id, part)
-					v.activateFile(file, func(staged StagedFile) bool { return isSelected(state, staged, file) })
+					v.activateFile(v.partitions[id], file, func(staged StagedFile) bool { return isSelected(state, staged, file) })
 				}
 			}
 		}
@@ -209,15 +243,14 @@ func (v *Inventory) ActivateExpected(state *manifest.Manifest, isSelected func(*
 }
 
 // activateFile renames the selected staged file that has the content of file, and reports whether it did.
-func (v *Inventory) activateFile(file File, isSelected stagedFilter) bool {
-	local := v.ensurePartition(file.Partition)
+func (v *Inventory) activateFile(local *partition, file File, isSelected stagedFilter) bool {
 	if local.hasFile(file) {
 		return false
 	}
 	staged, found := local.takeStaged(file, isSelected)
 	if found {
 		v.actions.Activate = append(v.actions.Activate, Activation{Staged: staged, File: file})
-		v.AddFile(file)
+		local.addFile(file)
 	}
 	return found
 }
@@ -229,6 +262,7 @@ func (v *Inventory) SalvageInsert(entry *manifest.Entry) {
 		if local := v.partitions[part.Partition]; local != nil {
 			if staged, found := local.takeStaged(getInsertedFile(entry.Position, part), matchTicket(entry)); found {
 				v.actions.Salvage = append(v.actions.Salvage, staged.FileName())
+				v.Invalidate(part.Partition)
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package inventory
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -32,7 +33,7 @@ type Conditions struct {
 
 // Reconcile compares the invalidated partitions with state.
 func (v *Inventory) Reconcile(state *manifest.Manifest, conditions Conditions) {
-	if len(v.dirty) == 0 {
+	if v.checkStagedFiles(state); len(v.dirty) == 0 {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(v.dirty)) {
@@ -46,21 +47,34 @@ func (v *Inventory) Reconcile(state *manifest.Manifest, conditions Conditions) {
 			pass.run()          // A staged file arrived after its entry.
 			pass.expireStaged() // It can have closed the gap for which another one was kept.
 		}
-		v.version++
-		local.version = v.version
-		local.detachedThrough = expected.DetachedThrough
+		v.recordResults(state, expected, local, computeTotals(expected, local))
 		if v.incomplete.members[id] || len(local.missing) > 0 {
 			v.gapSummary = nil
 		}
-		v.populated.setMember(id, len(local.served) > 0)
 		v.incomplete.setMember(id, len(local.missing) > 0)
 		v.unmerged.setMember(id, len(local.merges) > 0)
-		v.staging.setMember(id, len(local.staged) > 0)
 		if len(local.files)+len(local.staged)+len(local.missing) == 0 {
 			delete(v.partitions, id)
 		}
 	}
 	clear(v.dirty)
+}
+
+// checkStagedFiles invalidates the partitions with a staged file that is expired, or that can be a missing part.
+func (v *Inventory) checkStagedFiles(state *manifest.Manifest) {
+	isDue := v.isStagedCheckDue && (len(v.incomplete.members) > 0 || state.IsExpired(v.firstTicket))
+	if v.isStagedCheckDue = false; !isDue {
+		return
+	}
+	v.firstTicket = manifest.Ticket{Epoch: math.MaxUint64}
+	for id := range v.staging.members {
+		local := v.partitions[id]
+		for _, staged := range local.staged {
+			if v.firstTicket = getEarlierTicket(v.firstTicket, staged.Ticket); len(local.missing) > 0 || state.IsExpired(staged.Ticket) {
+				v.Invalidate(id)
+			}
+		}
+	}
 }
 
 // reconciliation is one pass over one partition.
@@ -120,7 +134,7 @@ func (r *reconciliation) run() (hasActivated bool) {
 }
 
 func (r *reconciliation) activateMissing(file File) bool {
-	return r.activateFile(file, func(staged StagedFile) bool { return r.conditions.CanSupply(r.state, staged, file) })
+	return r.activateFile(r.local, file, func(staged StagedFile) bool { return r.conditions.CanSupply(r.state, staged, file) })
 }
 
 // CanSupply reports whether staged can be the file of an expected part with the same content. The block ID index knows the
@@ -276,7 +290,7 @@ func (r *reconciliation) expireStaged() (hasActivated bool) {
 			return false
 		case isLogged && !r.local.hasFile(file):
 			r.actions.Activate, hasActivated = append(r.actions.Activate, Activation{Staged: staged, File: file}), true
-			r.AddFile(file)
+			r.local.addFile(file)
 		case !isLogged && r.conditions.IsIndexIncomplete:
 			return false
 		case staged.Ticket.Epoch < r.state.RebuiltIn:

@@ -36,14 +36,20 @@ func (v *Inventory) GetServed(partition string) (files []File, version uint64) {
 // CountMergeable returns the number of served files of a partition, without those that are detached, or that a void
 // separates from the previous file. Merges cannot reduce the number of either.
 func (v *Inventory) CountMergeable(state *manifest.Manifest, partitionID string) int {
-	served, _ := v.GetServed(partitionID)
-	if len(served) == 0 {
-		return 0
+	if local := v.partitions[partitionID]; local != nil && len(local.served) > 0 {
+		return local.countMergeable(state.Partitions[partitionID])
+	}
+	return 0
+}
+
+func (p *partition) countMergeable(partition *manifest.Partition) int {
+	served := p.served
+	if partition.DetachedThrough == 0 && len(partition.Tombstones) == 0 {
+		return len(served)
 	}
 	findFirstAfter := func(blockNumber uint64) int {
 		return sort.Search(len(served), func(index int) bool { return served[index].Max > blockNumber })
 	}
-	partition := state.Partitions[partitionID]
 	runStart := findFirstAfter(partition.DetachedThrough)
 	fileCount := len(served) - runStart
 	for _, tombstone := range partition.Tombstones {
@@ -80,6 +86,9 @@ func (v *Inventory) ListMerges() []Merge {
 	}
 	return merges
 }
+
+// CountMergingPartitions returns the number of partitions with a pending merge.
+func (v *Inventory) CountMergingPartitions() int { return len(v.unmerged.members) }
 
 // HasMerges reports whether any merge is pending.
 func (v *Inventory) HasMerges() bool { return len(v.unmerged.members) > 0 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// Apply applies entry, which must follow m.Head, and returns the partitions that it changed.
+// Apply applies entry, which must follow m.Head, and returns the partitions that it changed. Those of an insert's parts come first.
 func (m *Manifest) Apply(entry *Entry) (changedPartitions []string) {
 	if !entry.Follows(m.Head) {
 		panic(fmt.Sprintf("apply entry %s to a manifest at %s", entry.Position, m.Head.Position))

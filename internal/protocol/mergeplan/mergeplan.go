@@ -4,7 +4,8 @@
 // that it rewrites. A row is rewritten about log(final size / insert size) / log(gain) times, so Select demands a
 // high gain of new parts, which makes a flood of inserts merge once, in wide passes. The demand falls as parts
 // age, more slowly for large ones, so that a slow or idle partition still settles. It also falls when a partition
-// has too many parts. journal/merge-selection.md has the simulations.
+// has too many parts. A run of many small parts ends, and is merged at once, when it fills one segment of the result.
+// journal/merge-selection.md has the simulations.
 package mergeplan
 
 import (
@@ -16,29 +17,43 @@ import (
 // Candidate is an active part that no running merge uses.
 type Candidate struct {
 	SizeBytes uint64
+	RowCount  uint64
 	Age       time.Duration // Since the part was inserted or merged.
 }
 
 // Policy holds the limits of Select. A zero field takes its default.
 type Policy struct {
 	MaximumSizeBytes uint64 // Largest sum of the sources' sizes. The default is 32 GiB.
-	MaximumWidth     int    // Largest source count. The default is 100.
+	// TargetSizeBytes replaces MaximumSizeBytes for background merges, unless the partition is very large. It bounds
+	// the free space and the time that one merge or fetch needs. The default is 4 GiB.
+	TargetSizeBytes uint64
+	MaximumWidth    int // Largest source count. The default is 100.
 	// TargetPartCount is the candidate count at which Select accepts any merge that doubles its largest source.
 	// The demand starts to fall at two thirds of it. The default is 300.
 	TargetPartCount int
 	// AgeScale is the age at which parts of 1 MiB need half the gain of new ones. It grows with the square root
 	// of the size. The default is 30 seconds.
 	AgeScale time.Duration
+	// TablePressure is the table's count of unmerged parts, divided by the count above which its inserts slow down. The demand
+	// starts to fall at two thirds of that, as it does with TargetPartCount.
+	TablePressure float64
 }
 
 func (p Policy) applyDefaults() Policy {
 	return Policy{
 		MaximumSizeBytes: cmp.Or(p.MaximumSizeBytes, 32<<30), MaximumWidth: cmp.Or(p.MaximumWidth, 100),
+		TargetSizeBytes: cmp.Or(p.TargetSizeBytes, 4<<30), TablePressure: p.TablePressure,
 		TargetPartCount: cmp.Or(p.TargetPartCount, 300), AgeScale: cmp.Or(p.AgeScale, 30*time.Second),
 	}
 }
 
+// SegmentRows is the most rows in one segment of a part.
+const SegmentRows = 1 << 20
+
 const (
+	// segmentGain is the gain from which a run ends at SegmentRows. Such a merge reads each block and dictionary of its
+	// sources once, and costs a fifth less for each row than a wider one (journal/merge-selection.md).
+	segmentGain = 8
 	// partOverheadBytes expresses the fixed cost of a part as bytes. It makes all tiny parts count as equal.
 	partOverheadBytes = 16 << 10
 	// mergeOverheadBytes expresses the log entry and the syncs of a merge as bytes.
@@ -50,6 +65,10 @@ const (
 	largePartBytes  = 8 << 20
 	largePartFactor = 2.5
 	pressureGain    = 2
+	// Policy.TablePressure lowers the demand for parts below tinyPartBytes to tablePressureGain. Narrower merges in every
+	// partition would add more work than they remove.
+	tinyPartBytes     = 1 << 20
+	tablePressureGain = 8
 	// A merge above cheapMergeBytes needs at least largeMergeGain, however old its sources are.
 	cheapMergeBytes = 64 << 20
 	largeMergeGain  = 1.25
@@ -63,9 +82,15 @@ func getWeight(candidate Candidate) float64 {
 type run struct {
 	start, end               int
 	totalBytes, largestBytes float64 // Including partOverheadBytes.
+	rowCount                 uint64
+	fillsSegment             bool
 }
 
 func (r run) getGain() float64 { return r.totalBytes / r.largestBytes }
+
+// mayHoldSegmentFrom reports whether r exceeds a segment and includes the part start. Such a run can begin with the
+// result of an earlier merge, which a run from start would not rewrite.
+func (r run) mayHoldSegmentFrom(start int) bool { return r.rowCount > SegmentRows && start < r.end }
 
 // getCost returns the bytes written for each part that the merge removes.
 func (r run) getCost() float64 { return (r.totalBytes + mergeOverheadBytes) / float64(r.end-r.start-1) }
@@ -82,11 +107,13 @@ func Select(candidates []Candidate, policy Policy) (start, end int, ok bool) {
 		}
 		// Earlier runs win unless a later one is much cheaper. Otherwise merges would leave short runs of small
 		// parts between their results.
-		if (!ok || current.getCost() < best.getCost()/2) && current.getGain() >= computeRequiredGain(candidates, current, policy) {
+		isBetter := !ok || current.getCost() < best.getCost()/2 ||
+			current.fillsSegment && best.mayHoldSegmentFrom(start) && current.getCost() < best.getCost()
+		if isBetter && current.getGain() >= computeRequiredGain(candidates, current, policy) {
 			best, ok = current, true
 		}
 		// A much cheaper run has parts that are smaller on average, so it is found from one of those.
-		for ok && start+1 < len(candidates) && getWeight(candidates[start+1]) >= best.getCost()/2 {
+		for ok && start+1 < len(candidates) && getWeight(candidates[start+1]) >= best.getCost()/2 && !best.mayHoldSegmentFrom(start+1) {
 			start++
 		}
 	}
@@ -95,11 +122,17 @@ func Select(candidates []Candidate, policy Policy) (start, end int, ok bool) {
 
 // findRun returns the run from start with the highest gain.
 func findRun(candidates []Candidate, start int, policy Policy) run {
-	best, current, sizeBytes := run{start, start, 0, 1}, run{start: start}, uint64(0)
+	best, current, sizeBytes := run{start: start, end: start, largestBytes: 1}, run{start: start}, uint64(0)
 	for index := start; index < min(start+policy.MaximumWidth, len(candidates)); index++ {
 		if sizeBytes += candidates[index].SizeBytes; sizeBytes > policy.MaximumSizeBytes {
 			break
 		}
+		nextRowCount := current.rowCount + candidates[index].RowCount
+		if index > start && current.rowCount <= SegmentRows && nextRowCount > SegmentRows && current.getGain() >= segmentGain {
+			current.fillsSegment = true
+			return current
+		}
+		current.rowCount = nextRowCount
 		weight := getWeight(candidates[index])
 		if weight > current.largestBytes {
 			current.largestBytes = weight
@@ -113,6 +146,9 @@ func findRun(candidates []Candidate, start int, policy Policy) run {
 }
 
 func computeRequiredGain(candidates []Candidate, r run, policy Policy) float64 {
+	if r.fillsSegment {
+		return segmentGain
+	}
 	byteSeconds := 0.0
 	for _, candidate := range candidates[r.start:r.end] {
 		byteSeconds += getWeight(candidate) * float64(max(candidate.Age, 0))
@@ -122,6 +158,9 @@ func computeRequiredGain(candidates []Candidate, r run, policy Policy) float64 {
 	gain := 1 + (newGain-1)/(1+age*age)
 	if headroom := 3 - 3*float64(len(candidates))/float64(policy.TargetPartCount); headroom < 1 {
 		gain = min(gain, max(gain*headroom, pressureGain))
+	}
+	if headroom := 3 - 3*policy.TablePressure; headroom < 1 && r.largestBytes < tinyPartBytes {
+		gain = min(gain, max(gain*headroom, tablePressureGain))
 	}
 	if r.totalBytes > cheapMergeBytes {
 		return max(gain, largeMergeGain)

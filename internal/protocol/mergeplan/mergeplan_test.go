@@ -24,12 +24,19 @@ type load struct {
 
 func getBatchBytes(*rand.Rand) uint64 { return batchBytes }
 
+// getCombinedBytes returns the size of a live insert, or of one to five combined inserts of a backlog.
+func getCombinedBytes(random *rand.Rand) uint64 {
+	return max(batchBytes*random.Uint64N(6), batchBytes/2)
+}
+
 var (
-	fastBulkIngest = load{"flood in 30 s", 6000, 5 * time.Millisecond, getBatchBytes}
-	slowBulkIngest = load{"flood in 120 s", 7200, time.Second / 60, func(random *rand.Rand) uint64 { return batchBytes >> (random.IntN(6) / 5) }}
-	liveLoad       = load{"10 inserts/s for 2 h", 72_000, 100 * time.Millisecond, func(*rand.Rand) uint64 { return batchBytes / 2 }}
-	trickle        = load{"1 small insert/10 s for 12 h", 4320, 10 * time.Second, func(*rand.Rand) uint64 { return 8000 }}
-	mixedLoad      = load{"10 mixed inserts/s for 1 h", 36_000, 100 * time.Millisecond, func(random *rand.Rand) uint64 { return 2000 << random.IntN(1+random.IntN(13)) }}
+	fastBulkIngest     = load{"flood in 30 s", 6000, 5 * time.Millisecond, getBatchBytes}
+	slowBulkIngest     = load{"flood in 120 s", 7200, time.Second / 60, func(random *rand.Rand) uint64 { return batchBytes >> (random.IntN(6) / 5) }}
+	combinedBulkIngest = load{"combined flood in 40 s", 2400, time.Second / 60, getCombinedBytes}
+	liveLoad           = load{"10 inserts/s for 2 h", 72_000, 100 * time.Millisecond, func(*rand.Rand) uint64 { return batchBytes / 2 }}
+	largeInserts       = load{"100,000 rows every 2 s for 6 h", 10_800, 2 * time.Second, func(*rand.Rand) uint64 { return 10 * batchBytes }}
+	trickle            = load{"1 small insert/10 s for 12 h", 4320, 10 * time.Second, func(*rand.Rand) uint64 { return 8000 }}
+	mixedLoad          = load{"10 mixed inserts/s for 1 h", 36_000, 100 * time.Millisecond, func(random *rand.Rand) uint64 { return 2000 << random.IntN(1+random.IntN(13)) }}
 )
 
 // simulatedPart is an active part, or the sources of a running merge.
@@ -39,40 +46,64 @@ type simulatedPart struct {
 	sourceCount  int
 }
 
-// simulation is one partition with two concurrent merges, at the measured speed of merge.Run.
+// simulation is one partition on a node with two workers for small merges and one for large merges.
 type simulation struct {
-	selectMerge selector
-	policy      mergeplan.Policy
-	parts       []simulatedPart
-	now         time.Duration
+	policy mergeplan.Policy
+	parts  []simulatedPart
+	now    time.Duration
+
+	isForced         bool
+	largeTimePerByte time.Duration // If larger than mergeTimePerByte.
+	largeFinishTime  time.Duration // Of the last large merge that has been planned.
+	planInterval     time.Duration // The least time between two calls of advance by insertAll.
 
 	insertedBytes, mergedBytes                  uint64
 	activeCount, peakCount, countSum, stepCount int
 }
 
+const mergeTimePerByte = 6 * time.Nanosecond
+
+// scheduleMerge returns the time at which a new merge finishes.
+func (s *simulation) scheduleMerge(sizeBytes uint64) time.Duration {
+	if sizeBytes <= mergeplan.SmallMergeBytes {
+		return s.now + mergeTimePerByte*time.Duration(sizeBytes)
+	}
+	s.largeFinishTime = max(s.now, s.largeFinishTime) + max(s.largeTimePerByte, mergeTimePerByte)*time.Duration(sizeBytes)
+	return s.largeFinishTime
+}
+
 func (s *simulation) advance(interval time.Duration) {
-	const maximumRunningMerges, mergeTimePerByte = 2, 6 * time.Nanosecond
 	s.now, s.activeCount = s.now+interval, 0
-	runningCount := 0
+	var pendingBytes []uint64
 	for _, part := range s.parts {
 		if s.activeCount++; part.creationTime > s.now {
-			runningCount, s.activeCount = runningCount+1, s.activeCount+part.sourceCount-1
+			pendingBytes, s.activeCount = append(pendingBytes, part.sizeBytes), s.activeCount+part.sourceCount-1
 		}
 	}
 	s.peakCount, s.countSum, s.stepCount = max(s.peakCount, s.activeCount), s.countSum+s.activeCount, s.stepCount+1
 	// Running merges divide the parts into runs. The newest run is examined first.
 	candidates := make([]mergeplan.Candidate, 0, len(s.parts))
-	for runEnd := len(s.parts); runEnd > 0 && runningCount < maximumRunningMerges; {
+	for runEnd := len(s.parts); runEnd > 0; {
+		policy, mayMerge := s.policy.Restrict(s.insertedBytes, pendingBytes)
+		selectMerge := mergeplan.Select
+		if s.isForced {
+			policy, selectMerge = s.policy, mergeplan.SelectForced
+		}
+		if !mayMerge {
+			return
+		}
 		runStart := runEnd
 		for candidates = candidates[:0]; runStart > 0 && s.parts[runStart-1].creationTime <= s.now; runStart-- {
-			candidates = append(candidates, mergeplan.Candidate{SizeBytes: s.parts[runStart-1].sizeBytes, Age: s.now - s.parts[runStart-1].creationTime})
+			part := s.parts[runStart-1]
+			rowCount := part.sizeBytes * 10_000 / batchBytes
+			candidates = append(candidates, mergeplan.Candidate{SizeBytes: part.sizeBytes, RowCount: rowCount, Age: s.now - part.creationTime})
 		}
 		slices.Reverse(candidates)
-		if start, end, ok := s.selectMerge(candidates, s.policy); ok {
+		if start, end, ok := selectMerge(candidates, policy); ok {
 			sizeBytes := sumBytes(candidates[start:end])
-			merged := simulatedPart{sizeBytes, s.now + mergeTimePerByte*time.Duration(sizeBytes), end - start}
+			merged := simulatedPart{sizeBytes, s.scheduleMerge(sizeBytes), end - start}
 			s.parts = slices.Replace(s.parts, runStart+start, runStart+end, merged)
-			s.mergedBytes, runningCount = s.mergedBytes+sizeBytes, runningCount+1
+			s.mergedBytes, pendingBytes = s.mergedBytes+sizeBytes, append(pendingBytes, sizeBytes)
 		}
 		runEnd = runStart - 1
 	}
@@ -92,10 +123,15 @@ func (s *simulation) getAmplification() float64 {
 // insertAll applies the load, and then advances until at most 300 parts are active.
 func (s *simulation) insertAll(l load) {
 	random := rand.New(rand.NewPCG(1, 1))
+	var elapsed time.Duration
 	for range l.insertCount {
 		s.parts = append(s.parts, simulatedPart{sizeBytes: l.getSizeBytes(random), creationTime: s.now})
 		s.insertedBytes += s.parts[len(s.parts)-1].sizeBytes
-		s.advance(l.interval)
+		elapsed += l.interval
+		if elapsed >= s.planInterval {
+			s.advance(elapsed)
+			elapsed = 0
+		}
 	}
 	for deadline := s.now + time.Hour; s.activeCount > 300 && s.now < deadline; {
 		s.advance(10 * time.Millisecond)
@@ -113,27 +149,83 @@ func TestAmplificationAndPartCounts(t *testing.T) {
 		load
 		maximumAmplification float64
 		maximumPeakCount     int
-	}{{fastBulkIngest, 1, 300}, {slowBulkIngest, 1, 300}, {liveLoad, 3, 200}, {trickle, 15, 20}, {mixedLoad, 3.5, 400}} {
-		s := &simulation{selectMerge: mergeplan.Select}
+	}{
+		{fastBulkIngest, 1, 300}, {slowBulkIngest, 1, 300}, {combinedBulkIngest, 1, 150},
+		{liveLoad, 3, 200}, {trickle, 15, 20}, {mixedLoad, 3.5, 400},
+	} {
+		s := &simulation{}
 		if s.insertAll(test.load); s.getAmplification() > test.maximumAmplification || s.peakCount > test.maximumPeakCount {
 			t.Errorf("%s: amplification %.2f and a peak of %d parts, expected at most %.2f and %d",
 				test.name, s.getAmplification(), s.peakCount, test.maximumAmplification, test.maximumPeakCount)
 		}
-		if s.advanceIdle(24 * time.Hour); len(s.parts) > 4 {
-			t.Errorf("%s: %d parts after an idle day, expected at most 4", test.name, len(s.parts))
+		maximumCount := 4 + int(s.insertedBytes/(4<<30))
+		if s.advanceIdle(24 * time.Hour); len(s.parts) > maximumCount {
+			t.Errorf("%s: %d parts after an idle day, expected at most %d", test.name, len(s.parts), maximumCount)
 		}
 	}
 }
 
 func TestMergesThatFellBehindMergeEachRowOnce(t *testing.T) {
-	s := &simulation{selectMerge: mergeplan.Select}
-	if s.insertAll(load{"burst", 6000, 0, getBatchBytes}); len(s.parts) > 300 || s.getAmplification() > 1 {
-		t.Errorf("%d parts and amplification %.2f, expected at most 300 and 1", len(s.parts), s.getAmplification())
+	for _, l := range []load{{"burst", 6000, 0, getBatchBytes}, {"combined burst", 2400, 0, getCombinedBytes}} {
+		s := &simulation{}
+		if s.insertAll(l); len(s.parts) > 300 || s.getAmplification() > 1 {
+			t.Errorf("%s: %d parts and amplification %.2f, expected at most 300 and 1", l.name, len(s.parts), s.getAmplification())
+		}
+	}
+}
+
+func (s *simulation) getLargestPartBytes() (sizeBytes uint64) {
+	for _, part := range s.parts {
+		sizeBytes = max(sizeBytes, part.sizeBytes)
+	}
+	return sizeBytes
+}
+
+func TestSmallMergesContinueBesidePendingLargeMerges(t *testing.T) {
+	s := &simulation{parts: slices.Repeat([]simulatedPart{{sizeBytes: 4 << 30, creationTime: time.Hour, sourceCount: 2}}, 2)}
+	if s.insertAll(load{"live", 12_000, liveLoad.interval, liveLoad.getSizeBytes}); s.peakCount > 300 {
+		t.Errorf("peak of %d parts, expected at most 300", s.peakCount)
+	}
+	if s.largeFinishTime != 0 {
+		t.Error("a third large merge was planned")
+	}
+}
+
+func TestLargestPartFollowsPartitionSize(t *testing.T) {
+	for _, test := range []struct{ partitionGiB, expectedGiB uint64 }{{100, 4}, {512, 8}, {4096, 32}} {
+		s := &simulation{parts: slices.Repeat([]simulatedPart{{sizeBytes: 1 << 30}}, int(test.partitionGiB)), insertedBytes: test.partitionGiB << 30}
+		s.advanceIdle(7 * 24 * time.Hour)
+		if s.getLargestPartBytes() != test.expectedGiB<<30 || len(s.parts) > 150 {
+			t.Errorf("%d GiB: %d parts of up to %d bytes, expected at most 150 of %d GiB",
+				test.partitionGiB, len(s.parts), s.getLargestPartBytes(), test.expectedGiB)
+		}
+	}
+}
+
+func TestManySmallPartsMergeOneSegmentAtATime(t *testing.T) {
+	for _, test := range []struct {
+		rowCount      uint64
+		expectedWidth int
+	}{{5000, 100}, {30_000, 34}, {100_000, 10}, {500_000, 100}} {
+		candidates := slices.Repeat([]mergeplan.Candidate{{SizeBytes: 45 * test.rowCount, RowCount: test.rowCount}}, 300)
+		if start, end, _ := mergeplan.Select(candidates, mergeplan.Policy{}); start != 0 || end != test.expectedWidth {
+			t.Errorf("parts of %d rows: selected [%d, %d), expected [0, %d)", test.rowCount, start, end, test.expectedWidth)
+		}
+	}
+}
+
+func TestPressureLeavesFullSegmentsAlone(t *testing.T) {
+	small, merged := mergeplan.Candidate{SizeBytes: 1_200_000, RowCount: 26_000}, mergeplan.Candidate{SizeBytes: 41_000_000, RowCount: 1_000_000}
+	for leftoverCount := range 4 {
+		candidates := slices.Insert(slices.Repeat([]mergeplan.Candidate{small}, 400), leftoverCount, merged)
+		if start, end, _ := mergeplan.Select(candidates, mergeplan.Policy{}); start != leftoverCount+1 || end != start+40 {
+			t.Errorf("selected [%d, %d), expected the 40 parts after part %d", start, end, leftoverCount)
+		}
 	}
 }
 
 func TestFewTinyPartsSettleWithinAMinute(t *testing.T) {
-	s := &simulation{selectMerge: mergeplan.Select}
+	s := &simulation{}
 	s.insertAll(load{"few", 5, time.Second, func(*rand.Rand) uint64 { return 1000 }})
 	if s.advanceIdle(time.Minute); len(s.parts) != 1 {
 		t.Errorf("%d parts, expected 1", len(s.parts))
@@ -162,7 +254,7 @@ func TestSelectionsRespectLimits(t *testing.T) {
 }
 
 func TestForcedMergesReachOnePartInTwoPasses(t *testing.T) {
-	s := &simulation{selectMerge: mergeplan.SelectForced, parts: slices.Repeat([]simulatedPart{{sizeBytes: batchBytes}}, 6000), insertedBytes: 6000 * batchBytes}
+	s := &simulation{isForced: true, parts: slices.Repeat([]simulatedPart{{sizeBytes: batchBytes}}, 6000), insertedBytes: 6000 * batchBytes}
 	if s.advanceIdle(time.Hour); len(s.parts) != 1 || s.getAmplification() > 2 {
 		t.Errorf("%d parts and amplification %.2f, expected 1 and at most 2", len(s.parts), s.getAmplification())
 	}
@@ -170,20 +262,45 @@ func TestForcedMergesReachOnePartInTwoPasses(t *testing.T) {
 
 // BenchmarkPolicies reports the simulations in journal/merge-selection.md.
 func BenchmarkPolicies(b *testing.B) {
-	for _, l := range []load{fastBulkIngest, slowBulkIngest, liveLoad, trickle, mixedLoad} {
+	for _, l := range []load{fastBulkIngest, slowBulkIngest, combinedBulkIngest, liveLoad, largeInserts, trickle, mixedLoad} {
 		for _, policy := range []mergeplan.Policy{
 			{MaximumWidth: 4}, {MaximumWidth: 10}, {MaximumWidth: 30}, {}, {AgeScale: 3 * time.Second}, {MaximumWidth: 300, TargetPartCount: 900},
 		} {
 			b.Run(fmt.Sprintf("%s/width=%d/age=%v", l.name, policy.MaximumWidth, policy.AgeScale), func(b *testing.B) {
 				var s *simulation
 				for b.Loop() {
-					s = &simulation{selectMerge: mergeplan.Select, policy: policy}
+					s = &simulation{policy: policy}
 					s.insertAll(l)
 				}
 				b.ReportMetric(s.getAmplification(), "amplification")
 				b.ReportMetric(float64(s.countSum)/float64(s.stepCount), "mean-parts")
 				b.ReportMetric(float64(s.peakCount), "peak-parts")
 				b.ReportMetric((s.now - l.interval*time.Duration(l.insertCount)).Seconds(), "seconds-after-load")
+			})
+		}
+	}
+}
+
+// BenchmarkPartSizes reports the simulations in journal/merge-selection.md: one shard for a day, and an idle day.
+func BenchmarkPartSizes(b *testing.B) {
+	for _, megabytesPerSecond := range []time.Duration{100, 25} {
+		for _, sizeGiB := range []uint64{2, 4, 8, 16, 32} {
+			b.Run(fmt.Sprintf("large=%dMBps/size=%dGiB", megabytesPerSecond, sizeGiB), func(b *testing.B) {
+				var s *simulation
+				for b.Loop() {
+					s = &simulation{
+						policy:           mergeplan.Policy{TargetSizeBytes: sizeGiB << 30, MaximumSizeBytes: sizeGiB << 30},
+						largeTimePerByte: 1000 / megabytesPerSecond, planInterval: time.Second,
+					}
+					s.insertAll(load{"day", 864_000, liveLoad.interval, liveLoad.getSizeBytes})
+				}
+				b.ReportMetric(s.getAmplification(), "amplification")
+				b.ReportMetric(float64(s.countSum)/float64(s.stepCount), "mean-parts")
+				b.ReportMetric(float64(s.peakCount), "peak-parts")
+				s.advanceIdle(24 * time.Hour)
+				b.ReportMetric(s.getAmplification(), "settled-amplification")
+				b.ReportMetric(float64(len(s.parts)), "settled-parts")
+				b.ReportMetric(float64(s.getLargestPartBytes())/(1<<30), "largest-GiB")
 			})
 		}
 	}

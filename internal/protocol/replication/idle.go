@@ -37,7 +37,7 @@ func (g *Group) GetIdleDeadline() time.Duration {
 // Any other event can also start a heartbeat or a check, and so postpone the next. tickedAt bounds the deadline then.
 func (g *Group) getLeaderIdleDeadline() time.Duration {
 	l := g.leadership
-	hasRequests := !l.proposals.isIdle() || len(l.proposals.reads)+len(l.merges.requests)+len(l.merges.changed) > 0
+	hasRequests := !l.proposals.isIdle() || len(l.proposals.reads)+len(l.merges.requests)+len(l.merges.urgent.ids)+len(l.merges.queued.ids) > 0
 	if hasRequests || l.handover != nil || g.getActive().Len() < replicaCount {
 		return 0
 	}

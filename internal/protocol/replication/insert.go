@@ -28,9 +28,20 @@ func (g *Group) describeShard() reservation.Shard {
 }
 
 func (g *Group) getPartLimit() reservation.PartLimit {
-	return reservation.PartLimit{MaxPartCount: g.config.Limits.MaxPartsInPartition, CountParts: func(partition string) (int, bool) {
-		return g.inventory.CountMergeable(g.manifest, partition), g.areMergesStopped(partition)
-	}}
+	return reservation.PartLimit{
+		MaxPartCount: g.config.Limits.MaxPartsInPartition, CountMergeDebt: g.CountMergeDebt,
+		CountParts: func(partition string) (int, bool) {
+			return g.inventory.CountMergeable(g.manifest, partition), g.areMergesStopped(partition)
+		},
+	}
+}
+
+// CountMergeDebt expresses the unmerged parts of the whole table as the part count of one partition that is as far behind.
+// It is 0 while they only wait for wider merges, and Limits.MaxPartsInPartition at the table's limit.
+func (g *Group) CountMergeDebt() int {
+	limits := g.config.Limits
+	unthrottledCount := limits.getUnthrottledPartsInTable()
+	return max(g.inventory.GetTotals().UnmergedCount-unthrottledCount, 0) * limits.MaxPartsInPartition / max(limits.getMaxUnmergedParts()-unthrottledCount, 1)
 }
 
 func convertRefusal(refusal *reservation.Refusal) Reply {

@@ -197,23 +197,26 @@ func (g *Group) applyThrough(index uint64) {
 			g.markUnindexed(getSurvivorRange(void))
 		}
 		if g.leadership != nil {
-			g.leadership.markApplied(entry)
+			g.leadership.markApplied(g.manifest, entry)
 			g.failVoidedWaiters(entry.Void)
 		}
 	}
 }
 
 func (g *Group) applyEntry(entry *manifest.Entry) {
-	g.inventory.Invalidate(g.manifest.Apply(entry)...)
+	changedPartitions := g.manifest.Apply(entry)
 	g.journal.appliedLogBytes += len(entry.Bytes())
 	if entry.ChangesVisibility() {
 		g.state.VisibilityChangedAt = entry.Position.Index
 	}
 	switch {
 	case entry.Insert != nil:
-		g.inventory.Activate(entry)
+		g.inventory.Invalidate(changedPartitions[len(entry.Insert.Parts):]...)
+		g.inventory.ApplyInsert(g.manifest, entry)
 	case entry.EpochStart != nil:
 		g.inventory.InvalidateAll(g.manifest)
+	default:
+		g.inventory.Invalidate(changedPartitions...)
 	}
 	g.inventory.InvalidateStaged() // Any entry can raise the ticket floor.
 }

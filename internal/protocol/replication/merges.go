@@ -15,20 +15,20 @@ import (
 const (
 	// idleMergeInterval is how often unchanged partitions are examined, because age makes merges eligible.
 	idleMergeInterval = 5 * time.Second
-	// SmallMergeBytes is the size of the largest small merge. Small merges never wait for large ones.
-	SmallMergeBytes = 256 << 20
-	// maxPendingMerges is how many small merges of one partition, and how many large ones, the leader's own disk
-	// may be behind. Planning later lets each merge be wider.
-	maxPendingMerges = 2
+	// maxExaminedParts bounds the parts that one tick examines in the queued partitions.
+	maxExaminedParts = 16_000
+	// A partition with more than urgentPartCount parts is examined at the tick after each change, without the queue.
+	urgentPartCount = 100
 	// optimizeTimeout bounds the wait of OPTIMIZE for a replica that is reachable but behind.
 	optimizeTimeout = 3 * time.Second
 )
 
 type mergeState struct {
-	lastIndex uint64          // Of the last entry proposed that replaces parts: a merge, a TTL drop or a void.
-	changed   map[string]bool // Partitions to examine at the next tick.
-	scannedAt time.Duration
-	requests  []optimizeRequest
+	lastIndex uint64 // Of the last entry proposed that replaces parts: a merge, a TTL drop or a void.
+	// urgent and queued hold the partitions that wait to be examined.
+	urgent, queued partitionQueue
+	scannedAt      time.Duration
+	requests       []optimizeRequest
 }
 
 type optimizeRequest struct {
@@ -38,20 +38,44 @@ type optimizeRequest struct {
 	deadline  time.Duration
 }
 
-func (m *mergeState) markChanged(partition string) {
-	if m.changed == nil {
-		m.changed = map[string]bool{}
-	}
-	m.changed[partition] = true
+// partitionQueue is a first-in, first-out queue of distinct partition IDs.
+type partitionQueue struct {
+	ids      []string
+	isQueued map[string]bool
 }
 
-func (m *mergeState) markApplied(entry *manifest.Entry) {
+func (q *partitionQueue) push(id string) {
+	if q.isQueued == nil {
+		q.isQueued = map[string]bool{}
+	}
+	if !q.isQueued[id] {
+		q.ids, q.isQueued[id] = append(q.ids, id), true
+	}
+}
+
+func (q *partitionQueue) pop() (id string) {
+	id, q.ids = q.ids[0], q.ids[1:]
+	delete(q.isQueued, id)
+	return id
+}
+
+func (m *mergeState) markChanged(partition *manifest.Partition) {
+	switch {
+	case partition == nil || len(partition.Parts) < 2:
+	case len(partition.Parts) > urgentPartCount:
+		m.urgent.push(partition.ID)
+	default:
+		m.queued.push(partition.ID)
+	}
+}
+
+func (m *mergeState) markApplied(state *manifest.Manifest, entry *manifest.Entry) {
 	if entry.Merge != nil {
-		m.markChanged(entry.Merge.Partition)
+		m.markChanged(state.Partitions[entry.Merge.Partition])
 	}
 	if entry.Insert != nil {
 		for _, part := range entry.Insert.Parts {
-			m.markChanged(part.Partition)
+			m.markChanged(state.Partitions[part.Partition])
 		}
 	}
 }
@@ -81,14 +105,28 @@ func (g *Group) planMerges() {
 			return
 		}
 	}
-	partitions := slices.Sorted(maps.Keys(m.changed))
 	if now-m.scannedAt >= idleMergeInterval {
-		m.scannedAt, partitions = now, slices.Sorted(maps.Keys(g.manifest.Partitions))
+		m.scannedAt = now
+		for _, id := range g.inventory.ListFragmented() {
+			m.queued.push(id)
+		}
 	}
-	for _, id := range partitions {
-		if smallCount, _ := g.countPendingMerges(id); smallCount < maxPendingMerges {
-			delete(m.changed, id)
-			g.planPartition(id, 0)
+	g.planQueuedPartitions(&m.urgent)
+	g.planQueuedPartitions(&m.queued)
+}
+
+// planQueuedPartitions examines the first partitions of queue. One that has too many pending merges returns to its end.
+func (g *Group) planQueuedPartitions(queue *partitionQueue) {
+	for remainingCount, examinedCount := len(queue.ids), 0; remainingCount > 0 && examinedCount < maxExaminedParts; remainingCount-- {
+		partition := g.manifest.Partitions[queue.pop()]
+		if partition == nil || g.areMergesStopped(partition.ID) {
+			continue
+		}
+		examinedCount += len(partition.Parts)
+		if policy, mayMerge := g.getMergePolicy(partition); mayMerge {
+			g.planPartition(partition, policy, 0)
+		} else {
+			queue.push(partition.ID)
 		}
 	}
 }
@@ -102,34 +140,32 @@ func (g *Group) pruneFailedMerges() {
 	})
 }
 
-// countPendingMerges omits the merges that have failed, because they may never end.
-func (g *Group) countPendingMerges(partition string) (smallCount, largeCount int) {
-	for _, merge := range g.inventory.GetMerges(partition) {
-		switch {
-		case g.failedMerges[merge.Target]:
-		case merge.SizeBytes > SmallMergeBytes:
-			largeCount++
-		default:
-			smallCount++
+// getMergePolicy returns the limits of the next background merge of partition, or false if it must wait. The merges that
+// have failed do not count as pending, because they may never end.
+func (g *Group) getMergePolicy(partition *manifest.Partition) (mergeplan.Policy, bool) {
+	var pendingBytes []uint64
+	for _, merge := range g.inventory.GetMerges(partition.ID) {
+		if !g.failedMerges[merge.Target] {
+			pendingBytes = append(pendingBytes, merge.SizeBytes)
 		}
 	}
-	return smallCount, largeCount
+	policy := g.config.Limits.MergePolicy
+	policy.TablePressure = float64(g.inventory.GetTotals().UnmergedCount) / float64(g.config.Limits.getUnthrottledPartsInTable())
+	return policy.Restrict(g.inventory.GetPartitionTotals(partition.ID).SizeBytes, pendingBytes)
 }
 
 // planPartition proposes the best merge of each run of the partition, and reports whether there was any.
 // forcedThrough, if not 0, forces merges of the rows up to that index, and allows no others.
-func (g *Group) planPartition(id string, forcedThrough uint64) (hasProposed bool) {
-	partition, isForced := g.manifest.Partitions[id], forcedThrough != 0
+func (g *Group) planPartition(partition *manifest.Partition, policy mergeplan.Policy, forcedThrough uint64) (hasProposed bool) {
+	id, isForced := partition.ID, forcedThrough != 0
 	// Before the inspection, a merge could join visible rows with dropped, detached or repeated ones.
 	// In an uncertain history, it could join them with expired ones, which Change.Expired removes only as whole parts.
-	if partition == nil || len(partition.Parts) < 2 || g.areMergesStopped(id) || g.manifest.NeedsInspection() || g.manifest.IsUncertain {
+	if len(partition.Parts) < 2 || g.areMergesStopped(id) || g.manifest.NeedsInspection() || g.manifest.IsUncertain {
 		return false
 	}
-	selectMerge, policy := mergeplan.Select, g.config.Limits.MergePolicy
+	selectMerge := mergeplan.Select
 	if isForced {
 		selectMerge = mergeplan.SelectForced
-	} else if _, largeCount := g.countPendingMerges(id); largeCount >= maxPendingMerges {
-		policy.MaximumSizeBytes = SmallMergeBytes
 	}
 	var candidates []mergeplan.Candidate
 	for _, run := range g.splitRuns(partition, isForced) {
@@ -139,7 +175,7 @@ func (g *Group) planPartition(id string, forcedThrough uint64) (hasProposed bool
 				break
 			}
 			age := time.Duration(max(g.clock.Wall.Unix()-part.UnixTime, 0)) * time.Second
-			candidates = append(candidates, mergeplan.Candidate{SizeBytes: part.SizeBytes, Age: age})
+			candidates = append(candidates, mergeplan.Candidate{SizeBytes: part.SizeBytes, RowCount: part.RowCount, Age: age})
 		}
 		if start, end, found := selectMerge(candidates, policy); found {
 			g.proposeReplacement(&manifest.Entry{Merge: &manifest.Range{Partition: id, Min: run[start].Min, Max: run[end-1].Max}}, waiter{})
@@ -202,7 +238,7 @@ func (g *Group) continueOptimize() {
 	for _, partition := range g.manifest.ListPartitions() {
 		switch {
 		case request.partition != "" && request.partition != partition.ID || len(getPartsThrough(partition, request.index)) < 2:
-		case g.planPartition(partition.ID, request.index):
+		case g.planPartition(partition, g.config.Limits.MergePolicy, request.index):
 			hasProposed = true
 		case !reply.IsPending:
 			reply = g.explainUnmerged(partition, request.index)

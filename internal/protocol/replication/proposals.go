@@ -81,9 +81,9 @@ func (g *Group) propose(entry *manifest.Entry, w waiter) {
 	}
 }
 
-func (l *leadership) markApplied(entry *manifest.Entry) {
+func (l *leadership) markApplied(state *manifest.Manifest, entry *manifest.Entry) {
 	l.tickets.RemoveProposal(entry)
-	l.merges.markApplied(entry)
+	l.merges.markApplied(state, entry)
 }
 
 // failVoidedWaiters ends the requests that wait for voided rows. No replica lacks those any more, so the

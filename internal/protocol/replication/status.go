@@ -66,11 +66,20 @@ func (g *Group) GetStatus() Status {
 	return status
 }
 
-// DescribePartLimit returns a leader's refusal of inserts into a partition that is at its part limit, or "".
+// AreMergesBehind reports whether the table has a fifth of the merge debt at which inserts are refused.
+func (g *Group) AreMergesBehind() bool {
+	return 5*g.CountMergeDebt() > g.config.Limits.MaxPartsInPartition
+}
+
+// DescribePartLimit returns a leader's refusal of inserts into the table, or into a partition that is at its part limit, or "".
 func (g *Group) DescribePartLimit() (message string) {
-	if g.leadership != nil {
+	limit := g.getPartLimit()
+	if refusal := limit.CheckMergeDebt(); g.leadership != nil && refusal != nil {
+		return refusal.Message
+	}
+	if g.leadership != nil && g.inventory.GetLargestFileCount() >= limit.MaxPartCount {
 		for partition := range g.manifest.Partitions {
-			if _, refusal := g.getPartLimit().CheckPartCount(partition); refusal != nil {
+			if _, refusal := limit.CheckPartCount(partition); refusal != nil {
 				message = max(message, refusal.Message) // The same one in any map order.
 			}
 		}

@@ -18,14 +18,14 @@ func TestUncertainHistoryPlansNoMerge(t *testing.T) {
 		g.leadership.followers[replica].report.Match = 2
 	}
 	g.manifest.IsUncertain = true
-	if g.planPartition("all", 2) {
+	if g.planPartition(g.manifest.Partitions["all"], g.config.Limits.MergePolicy, 2) {
 		t.Fatal("planPartition proposed a merge before the catalog was confirmed")
 	}
 	if reply := g.explainUnmerged(partition, 2); !reply.IsTransient || !strings.Contains(reply.Message, "waits for the catalog") {
 		t.Errorf("OPTIMIZE got %+v, expected a transient refusal that names the catalog", reply)
 	}
 	g.manifest.IsUncertain = false
-	if !g.planPartition("all", 2) {
+	if !g.planPartition(g.manifest.Partitions["all"], g.config.Limits.MergePolicy, 2) {
 		t.Error("planPartition proposed no merge after the catalog was confirmed")
 	}
 }

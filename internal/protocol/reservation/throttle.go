@@ -21,6 +21,16 @@ const (
 type PartLimit struct {
 	MaxPartCount int
 	CountParts   func(partition string) (partCount int, areMergesStopped bool)
+	// CountMergeDebt returns the part count of one partition whose merges are as far behind as those of the whole table.
+	CountMergeDebt func() int
+}
+
+// CheckMergeDebt refuses every insert into a table that is at its part limit.
+func (l PartLimit) CheckMergeDebt() *Refusal {
+	if l.CountMergeDebt() >= l.MaxPartCount {
+		return refuse(errcode.TooManyParts, "the table has too many unmerged parts in all partitions together: merges are behind the inserts")
+	}
+	return nil
 }
 
 // CheckPartCount refuses a partition at its part limit. interval is the time that a throttled insert into it reserves.
@@ -34,7 +44,10 @@ func (l PartLimit) CheckPartCount(partition string) (interval time.Duration, ref
 	if partCount >= limit {
 		return 0, refuse(errcode.TooManyParts, "partition %s has %d parts, and the limit is %d: merges are behind the inserts", partition, partCount, limit)
 	}
-	if partCount <= unthrottledCount || areMergesStopped {
+	if refusal := l.CheckMergeDebt(); refusal != nil {
+		return 0, refusal
+	}
+	if partCount = max(partCount, l.CountMergeDebt()); partCount <= unthrottledCount || areMergesStopped {
 		return 0, nil
 	}
 	return maxThrottleInterval * time.Duration(partCount-unthrottledCount) / time.Duration(limit-unthrottledCount), nil

@@ -65,7 +65,7 @@ type GroupStatus struct {
 	StampProblem   string `json:"stamp_problem"`   // Set only by Host.CheckStamps.
 	StorageError   string `json:"storage_error"`   // Why it cannot store an insert. Set only by Host.CheckStorage.
 	PartReadError  string `json:"part_read_error"` // A read of a part of any table hangs, or has failed recently.
-	// PartLimitError is the refusal of a leader for a partition that has too many parts.
+	// PartLimitError is the refusal of a leader for a partition or a table that has too many parts.
 	PartLimitError string `json:"part_limit_error"`
 
 	Version             uint64 `json:"version"`
@@ -75,6 +75,8 @@ type GroupStatus struct {
 	ActiveReplicaCount  int    `json:"active_replica_count"`
 	PartCount           int    `json:"part_count"`
 	MaxPartsInPartition int    `json:"max_parts_in_partition"`
+	UnmergedPartCount   int    `json:"unmerged_part_count"` // See inventory.Totals.
+	AreMergesBehind     bool   `json:"are_merges_behind"`   // UnmergedPartCount is so high that a leader slows every insert down.
 	MissingPartCount    int    `json:"missing_part_count"`
 	PendingMergeCount   int    `json:"pending_merge_count"`
 	MergeFailureCount   int    `json:"merge_failure_count"` // The failed retries of the pending merges.

@@ -406,6 +406,10 @@ func (e *evaluator) evaluateWritableGroup(location Problem, replicas []shard.Gro
 		if replica.MergeError != "" {
 			addProblem(Degraded, replica.Node, "a merge keeps failing: "+replica.MergeError, `See "A merge keeps failing" in docs/runbook.md.`)
 		}
+		if replica.AreMergesBehind {
+			addProblem(Degraded, replica.Node, fmt.Sprintf("its merges are behind the inserts: %d parts are unmerged", replica.UnmergedPartCount),
+				`See "Too many parts" in docs/operations.md.`)
+		}
 		if replica.UnresolvedSalvageCount > 0 {
 			addProblem(Degraded, replica.Node,
 				"may have saved rows that the table lacks, in "+english.Plural(replica.UnresolvedSalvageCount, "file", "")+" in detached/",

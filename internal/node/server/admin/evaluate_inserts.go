@@ -40,7 +40,7 @@ func (e *evaluator) evaluateInserts(problem Problem, replicas []shard.GroupStatu
 		switch {
 		case !replica.IsLeader || slices.ContainsFunc(replicas, canLogInserts):
 		case replica.PartLimitError != "":
-			addRefusal(replica.PartLimitError, "Other partitions accept inserts. Send fewer and larger ones, and check that merges are not stopped or failing.")
+			addRefusal(replica.PartLimitError, "Other partitions accept inserts, unless the limit is that of the table. Send fewer and larger ones, and check that merges are not stopped or failing.")
 		default:
 			addRefusal(replica.Node+" leads, and "+cmp.Or(replica.DiskError, replica.Reason), "Check its disk. If no other replica takes over, stop it.")
 		}

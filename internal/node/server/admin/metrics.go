@@ -44,6 +44,7 @@ var (
 		newGroupGauge("size_bytes", "Size of the active parts.", func(s shard.GroupStatus) float64 { return float64(s.SizeBytes - min(s.SizeBytes, s.MissingBytes)) }),
 		newGroupGauge("parts", "Active parts.", func(s shard.GroupStatus) float64 { return float64(s.PartCount) }),
 		newGroupGauge("max_parts_in_partition", "Active parts in the partition that has the most.", func(s shard.GroupStatus) float64 { return float64(s.MaxPartsInPartition) }),
+		newGroupGauge("unmerged_parts", "Inserted parts that merges can still remove, in all partitions.", func(s shard.GroupStatus) float64 { return float64(s.UnmergedPartCount) }),
 		newGroupGauge("missing_parts", "Expected parts that the replica lacks.", func(s shard.GroupStatus) float64 { return float64(s.MissingPartCount) }),
 		newGroupGauge("pending_merges", "Logged merges that the replica has not finished.", func(s shard.GroupStatus) float64 { return float64(s.PendingMergeCount) }),
 		newGroupGauge("merge_failing", "1 if a pending merge has failed repeatedly.", func(s shard.GroupStatus) float64 { return convertFlag(s.MergeError != "") }),

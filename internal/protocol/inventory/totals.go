@@ -1,0 +1,86 @@
+package inventory
+
+import "lodestone.example/lodestone.git/internal/protocol/manifest"
+
+// settledPartCount is the number of inserted parts that a partition can keep without debt. Merges can leave a few between large parts.
+const settledPartCount = 4
+
+// Totals describes the served files and the expected parts of a partition, or of all.
+type Totals struct {
+	FileCount int
+	// UnmergedCount is the number of served files that are as they were inserted, and that merges can still remove.
+	UnmergedCount       int
+	HeldRowCount        uint64 // Of the served files that are attached.
+	RowCount, SizeBytes uint64 // Of the expected parts that are attached.
+}
+
+func (t *Totals) replace(previous, next Totals) {
+	t.FileCount += next.FileCount - previous.FileCount
+	t.UnmergedCount += next.UnmergedCount - previous.UnmergedCount
+	t.HeldRowCount += next.HeldRowCount - previous.HeldRowCount
+	t.RowCount += next.RowCount - previous.RowCount
+	t.SizeBytes += next.SizeBytes - previous.SizeBytes
+}
+
+// GetTotals returns the totals of all partitions.
+func (v *Inventory) GetTotals() Totals { return v.totals }
+
+// GetPartitionTotals returns the totals of one partition.
+func (v *Inventory) GetPartitionTotals(id string) Totals {
+	if local := v.partitions[id]; local != nil {
+		return local.totals
+	}
+	return Totals{}
+}
+
+// GetLargestFileCount returns the most served files of any partition.
+func (v *Inventory) GetLargestFileCount() (fileCount int) {
+	for count := range v.partitionsByFileCount {
+		fileCount = max(fileCount, count)
+	}
+	return fileCount
+}
+
+// ListFragmented returns the IDs of the partitions that have several attached parts, and whose merges are not stopped, in order.
+// It is valid until the next change of the inventory.
+func (v *Inventory) ListFragmented() []string { return v.fragmented.list() }
+
+// computeTotals also sets local.insertedCount.
+func computeTotals(expected *manifest.Partition, local *partition) Totals {
+	totals := Totals{FileCount: len(local.served)}
+	local.insertedCount = 0
+	for _, file := range local.served {
+		if file.Max > expected.DetachedThrough {
+			totals.HeldRowCount += file.RowCount
+			if file.Min == file.Max {
+				local.insertedCount++
+			}
+		}
+	}
+	for _, part := range expected.GetAttachedParts() {
+		totals.RowCount, totals.SizeBytes = totals.RowCount+part.RowCount, totals.SizeBytes+part.SizeBytes
+	}
+	return totals
+}
+
+// recordResults updates what the inventory derives from local, after a change of its files or its expected parts.
+func (v *Inventory) recordResults(state *manifest.Manifest, expected *manifest.Partition, local *partition, totals Totals) {
+	mayMerge := !state.MergesStopped && !expected.MergesStopped
+	if totals.UnmergedCount = 0; mayMerge && local.insertedCount > settledPartCount {
+		totals.UnmergedCount = max(min(local.insertedCount, local.countMergeable(expected))-settledPartCount, 0)
+	}
+	if previousCount := local.totals.FileCount; previousCount > 0 {
+		if v.partitionsByFileCount[previousCount]--; v.partitionsByFileCount[previousCount] == 0 {
+			delete(v.partitionsByFileCount, previousCount)
+		}
+	}
+	if totals.FileCount > 0 {
+		v.partitionsByFileCount[totals.FileCount]++
+	}
+	v.totals.replace(local.totals, totals)
+	v.version++
+	local.totals, local.version, local.expectedCount, local.detachedThrough = totals, v.version, len(expected.Parts), expected.DetachedThrough
+	v.populated.setMember(expected.ID, len(local.served) > 0)
+	v.fragmented.setMember(expected.ID, mayMerge && len(expected.GetAttachedParts()) > 1)
+	v.staging.setMember(expected.ID, len(local.staged) > 0)
+}
