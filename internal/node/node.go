@@ -21,6 +21,7 @@ import (
 	"lodestone.example/lodestone.git/internal/config/coordinator"
 	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/foundation/cores"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/foundation/version"
@@ -174,6 +175,7 @@ func (n *node) assembleServices() error {
 	budget := divideMemory(cluster.Limits.MemoryMiB)
 	budget.tuneCollector()
 	cores.AddSpareProcessors()
+	scheduler.Default.RegisterMetrics(prometheus.DefaultRegisterer)
 	memberTLS, err := cluster.LoadMemberTLS()
 	if err != nil {
 		return err
@@ -227,7 +229,7 @@ func (n *node) assembleServices() error {
 	shards.SetTableFinder(findTable)
 	inserts, err := ingest.New(ingest.Config{NodeName: n.Name, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards,
 		FormatVersion: n.host.GetFormatVersion, FindTable: findTable, Catalog: tables, MayHaveOlderInserts: n.host.MayHaveOlderInserts(), ApplyDiskReserve: n.host.ApplyDiskReserve,
-		SpillDirectory: filepath.Join(n.DataDirectory, "tmp", "ingest"), MemoryBytes: budget.ingestBytes, CountUnmergedParts: n.host.CountUnmergedParts})
+		SpillDirectory: filepath.Join(n.DataDirectory, "tmp", "ingest"), MemoryBytes: budget.ingestBytes})
 	if err != nil {
 		return err
 	}

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
-	"lodestone.example/lodestone.git/internal/replica/diskbudget"
 	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/storage/merge"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -112,8 +112,8 @@ func (g *group) rewriteFile(ctx context.Context, file inventory.File) error {
 		return nil
 	}
 	defer g.files.Unpin(job.Sources)
-	job.SizeBytes, options.Throttle = g.host.GetFileSize(sources[0].Path()), g.host.budget.NewThrottle(ctx, diskbudget.LargeMergePriority)
-	err := g.runMerge(ctx, job, diskbudget.LargeMergePriority, sources, options)
+	job.SizeBytes = g.host.GetFileSize(sources[0].Path())
+	err := g.runMerge(ctx, job, scheduler.Background, sources, options)
 	if errors.Is(err, part.ErrCorrupt) {
 		g.reportCorrupt(sources[0], err)
 	}

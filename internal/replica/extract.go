@@ -9,11 +9,11 @@ import (
 	"slices"
 	"strings"
 
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
-	"lodestone.example/lodestone.git/internal/replica/diskbudget"
 	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/recovery"
@@ -152,7 +152,7 @@ func (g *group) runExtraction(ctx context.Context, extraction *inventory.Extract
 	}
 	g.logger.Warn("extracting a missing part from a file of an abandoned branch", "part", target.PartName(), "path", path)
 	job := &inventory.Merge{Target: target, SizeBytes: g.host.GetFileSize(path) / max(source.RowCount/target.RowCount, 1)}
-	return g.runMerge(ctx, job, diskbudget.UrgentMergePriority, []*part.File{handle}, merge.Options{
+	return g.runMerge(ctx, job, scheduler.Merge, []*part.File{handle}, merge.Options{
 		Table: table, Defaults: layout, Shard: g.id.Shard, Compression: g.host.config.MergeCompression,
 		KeepInsert: func(_ int, insert part.Insert) bool { return kept[insert] },
 	})

@@ -1,17 +1,17 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/cores"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/mergeplan"
-	"lodestone.example/lodestone.git/internal/replica/diskbudget"
 	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/storage/merge"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -29,24 +29,11 @@ const (
 	maxMergeWorkers = 8
 	// mergeWorkerBytes is the memory of a merge of ordinary rows.
 	mergeWorkerBytes = 128 << 20
-	// Above urgentMergePartCount parts in a partition, a small merge no longer yields to inserts: every query
-	// and the page cache pay for the parts that wait.
-	urgentMergePartCount = 150
 )
 
 type mergeScheduler struct {
 	wakeups [laneCount]chan struct{}
 	memory  *merge.Budget
-	// partCounts maps each running small merge to the parts that its partition had when it started.
-	partCounts sync.Map
-}
-
-// CountUnmergedParts returns the most parts of any partition in which a small merge is running, or 0.
-func (h *Host) CountUnmergedParts() (partCount int) {
-	for _, count := range h.merges.partCounts.Range {
-		partCount = max(partCount, count.(int))
-	}
-	return partCount
 }
 
 func (m *mergeScheduler) wake() {
@@ -107,18 +94,14 @@ func (g *group) runNextMerge(ctx context.Context, lane int) bool {
 		return false
 	}
 	g.waitForDisk()
-	level := diskbudget.LargeMergePriority
+	class := scheduler.Background
 	if lane == smallLane {
-		if level = diskbudget.SmallMergePriority; partCount > urgentMergePartCount {
-			level = diskbudget.UrgentMergePriority
-		}
-		g.host.merges.partCounts.Store(job, partCount)
-		defer g.host.merges.partCounts.Delete(job)
+		class = scheduler.Merge
+		defer scheduler.Default.ReportMergeBacklog(partCount)()
 	}
 	wait.Wake(g.host.merges.wakeups[lane])
-	options.Throttle = g.host.budget.NewThrottle(g.tasks.ctx, level)
 	options.Progress = func(rows int) { running.doneRowCount.Add(uint64(rows)) }
-	err := g.tasks.run(ctx, func(ctx context.Context) error { return g.runMerge(ctx, job, level, sources, options) })
+	err := g.tasks.run(ctx, func(ctx context.Context) error { return g.runMerge(ctx, job, class, sources, options) })
 	if corruption, isCorrupt := errors.AsType[*part.CorruptionError](err); isCorrupt {
 		if index := slices.IndexFunc(sources, func(source *part.File) bool { return source.Path() == corruption.Path }); index >= 0 {
 			g.reportCorrupt(sources[index], err)
@@ -148,7 +131,7 @@ func (g *group) selectMerge(lane int) *inventory.Merge {
 
 // runMerge publishes the merged part only when it is durable and has been read back whole, because its
 // sources are deleted next.
-func (g *group) runMerge(ctx context.Context, job *inventory.Merge, level diskbudget.Priority, sources []*part.File, options merge.Options) error {
+func (g *group) runMerge(ctx context.Context, job *inventory.Merge, class scheduler.Class, sources []*part.File, options merge.Options) error {
 	if err := g.files.KeepAbandonedColumns(options.Table, sources...); err != nil {
 		return err
 	}
@@ -162,18 +145,24 @@ func (g *group) runMerge(ctx context.Context, job *inventory.Merge, level diskbu
 	if err != nil {
 		return err
 	}
+	worker := scheduler.Default.NewTask(class, time.Now()).NewWorker()
+	options.Throttle = func(int) error { return worker.Acquire(ctx) }
 	// In a flood, merged parts would fill the page cache with columns that nobody reads. Without them, each segment
 	// reuses the pages of the previous one. journal/page-cache.md has the measurements.
 	isBulkIngestActive := g.host.budget.IsBulkIngestActive()
 	if options.ReadBack = file; isBulkIngestActive {
 		options.FinishSegment = func() error {
 			defer releasePages(file)
-			return file.SyncData()
+			worker.Release()
+			return cmp.Or(file.SyncData(), worker.Acquire(ctx))
 		}
 	}
 	options.CreateScratchFile, options.Budget = g.createScratchFile, g.host.merges.memory
 	var summary part.Summary
-	cores.Run(diskbudget.CPUPriorities[level], func() { summary, err = merge.Run(ctx, file, sources, options) })
+	if err = worker.Acquire(ctx); err == nil {
+		summary, err = merge.Run(ctx, file, sources, options)
+	}
+	worker.Release()
 	if err == nil {
 		err = errors.Join(partstore.CheckSummary(summary, job.Target.RowCount, job.Target.AttemptIDSum), file.Sync())
 	}

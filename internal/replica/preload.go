@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/foundation/cores"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -23,12 +23,14 @@ func (h *Host) runPreload(ctx context.Context) {
 	for wait.Sleep(ctx, preloadInterval) {
 		for _, g := range *h.groups.Load() {
 			if snapshot := g.openPreloadSnapshot(); snapshot != nil {
-				cores.Run(cores.BackgroundPriority, func() {
-					// Tables are usually partitioned by time, and most queries read the newest partitions.
-					for _, partition := range slices.Backward(snapshot.Partitions) {
+				worker := scheduler.Default.NewTask(scheduler.Background, time.Now()).NewWorker()
+				// Tables are usually partitioned by time, and most queries read the newest partitions.
+				for _, partition := range slices.Backward(snapshot.Partitions) {
+					if worker.Acquire(ctx) == nil {
 						partition.PreloadFooters(ctx)
 					}
-				})
+				}
+				worker.Release()
 				snapshot.Release()
 			}
 		}

@@ -1,13 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/foundation/cores"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
@@ -77,9 +78,9 @@ func (g *group) appendMissingParts(results []CheckResult, partitionID string) []
 
 // verifyFiles verifies the served files one at a time, so that it keeps no merge source from being removed.
 func (g *group) verifyFiles(ctx context.Context, partitionID string, throttle func(int) error, report func(inventory.File, error)) error {
-	cpuPriority := cores.ForegroundPriority
+	class := scheduler.LongQuery
 	if throttle != nil {
-		cpuPriority = diskbudget.CPUPriorities[diskbudget.ScrubPriority]
+		class = scheduler.Background
 	}
 	var files []inventory.File
 	g.runLocked(func() { files = g.machine.Inventory().ListFiles() })
@@ -98,9 +99,16 @@ func (g *group) verifyFiles(ctx context.Context, partitionID string, throttle fu
 		if handles == nil {
 			continue
 		}
-		err := g.tasks.run(ctx, func(ctx context.Context) (err error) {
-			cores.Run(cpuPriority, func() { err = g.verifyFile(ctx, handles[0], throttle) })
-			return err
+		err := g.tasks.run(ctx, func(ctx context.Context) error {
+			worker := scheduler.Default.NewTask(class, time.Now()).NewWorker()
+			defer worker.Release()
+			return g.verifyFile(ctx, handles[0], func(count int) (err error) {
+				if throttle != nil {
+					worker.Release()
+					err = throttle(count)
+				}
+				return cmp.Or(err, worker.Acquire(ctx))
+			})
 		})
 		g.files.Unpin(one)
 		if err != nil && !errors.Is(err, part.ErrCorrupt) {
@@ -114,10 +122,7 @@ func (g *group) verifyFiles(ctx context.Context, partitionID string, throttle fu
 func (h *Host) runScrub(ctx context.Context) {
 	for pause := minScrubPause; wait.Sleep(ctx, pause); {
 		start := time.Now()
-		yield := h.budget.NewThrottle(ctx, diskbudget.ScrubPriority)
-		throttle := func(count int) error {
-			return errors.Join(yield(count), diskbudget.WaitForBytes(ctx, h.budget.ScrubLimiter, count))
-		}
+		throttle := func(count int) error { return diskbudget.WaitForBytes(ctx, h.budget.ScrubLimiter, count) }
 		for _, g := range *h.groups.Load() {
 			err := g.verifyFiles(ctx, "", throttle, func(inventory.File, error) {
 				_ = diskbudget.WaitForBytes(ctx, h.budget.ScrubLimiter, minScrubFileBytes) // The next file sees that ctx has ended.

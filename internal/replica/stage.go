@@ -48,8 +48,7 @@ func (g *group) handleStage(ctx context.Context, request *shard.StageRequest, st
 		return err
 	}
 	defer reservation.Release()
-	finishInsert := g.host.budget.BeginInsert(sizeBytes)
-	defer finishInsert()
+	g.host.budget.RecordInsert(sizeBytes)
 	r := &partstore.Receiver{Store: g.files, SyncSlots: g.host.stageSyncSlots}
 	err = g.files.Stage(request.Ticket, files, func() (err error) {
 		for index := 0; index < len(files) && err == nil; index++ {

@@ -1,5 +1,4 @@
-// Package cores separates the number of cores, which sizes every pool of CPU-bound workers, from GOMAXPROCS,
-// and runs backfills, merges and the scrub on threads of lower priority.
+// Package cores separates the number of cores, which sizes every pool of CPU-bound workers, from GOMAXPROCS.
 //
 // While all of its processors run goroutines, the Go scheduler polls the network and preempts only every
 // 10 ms. An insert takes about ten wakeups on its way, so during a flood it would wait for most of 100 ms.

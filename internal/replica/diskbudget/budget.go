@@ -11,9 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
-	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
 
 const (
@@ -23,10 +21,6 @@ const (
 	journalReserveBytes = 128 << 20
 	mergeReserveBytes   = 384 << 20
 	reserveDivisor      = 10
-
-	// slowInsert is the age at which a transfer of an insert shows that the disk or the CPU is contended.
-	slowInsert = 50 * time.Millisecond
-	yieldStep  = 2 * time.Millisecond
 
 	// bulkIngestThresholdBytes of inserts within bulkIngestWindow make a flood.
 	bulkIngestThresholdBytes = 16 << 20
@@ -42,25 +36,6 @@ const (
 	limiterBurstBytes   = 1 << 20
 )
 
-// Priority orders a node's background work. Inserts and fetches are not delayed.
-type Priority int
-
-// The value of a priority is how many times its own running time a task may wait for inserts. The bound
-// keeps anything from starving.
-const (
-	UrgentMergePriority Priority = 0
-	SmallMergePriority  Priority = 1
-	LargeMergePriority  Priority = 3
-	ScrubPriority       Priority = 10
-)
-
-// CPUPriorities ranks the same work on the CPU. A small merge has the priority of the backfill that causes it,
-// and an urgent one a higher priority, so that the backfill slows down before the parts multiply.
-var CPUPriorities = map[Priority]cores.Priority{
-	UrgentMergePriority: cores.UrgentPriority, SmallMergePriority: cores.BulkPriority,
-	LargeMergePriority: cores.BackgroundPriority, ScrubPriority: cores.IdlePriority,
-}
-
 // Budget shares a node's disk space and bandwidth.
 type Budget struct {
 	fs           vfs.FS
@@ -74,7 +49,6 @@ type Budget struct {
 
 	mutex         sync.Mutex
 	reservedBytes uint64
-	inserts       map[*time.Time]struct{} // When each transfer in progress began.
 	windowStart   time.Time
 	windowBytes   uint64
 	bulkIngestAt  time.Time
@@ -87,7 +61,7 @@ func New(filesystem vfs.FS, directory, nodeName string, fetchBytesPerSecond int6
 		fetchRate = rate.Limit(fetchBytesPerSecond)
 	}
 	return &Budget{
-		fs: filesystem, directory: directory, nodeName: nodeName, inserts: map[*time.Time]struct{}{},
+		fs: filesystem, directory: directory, nodeName: nodeName,
 		stageSlots:   make(chan struct{}, maxStageCount),
 		FetchLimiter: rate.NewLimiter(fetchRate, limiterBurstBytes), ScrubLimiter: rate.NewLimiter(scrubBytesPerSecond, limiterBurstBytes),
 	}
@@ -182,22 +156,16 @@ func (b *Budget) AcquireStageSlot(ctx context.Context) (release func(), err erro
 	}
 }
 
-// BeginInsert makes background work yield to an insert of sizeBytes until finish is called.
-func (b *Budget) BeginInsert(sizeBytes uint64) (finish func()) {
-	start := time.Now()
+// RecordInsert counts sizeBytes of staged parts towards IsBulkIngestActive.
+func (b *Budget) RecordInsert(sizeBytes uint64) {
+	now := time.Now()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.inserts[&start] = struct{}{}
-	if start.Sub(b.windowStart) > bulkIngestWindow {
-		b.windowStart, b.windowBytes = start, 0
+	if now.Sub(b.windowStart) > bulkIngestWindow {
+		b.windowStart, b.windowBytes = now, 0
 	}
 	if b.windowBytes += sizeBytes; b.windowBytes > bulkIngestThresholdBytes {
-		b.bulkIngestAt = start
-	}
-	return func() {
-		b.mutex.Lock()
-		defer b.mutex.Unlock()
-		delete(b.inserts, &start)
+		b.bulkIngestAt = now
 	}
 }
 
@@ -206,35 +174,6 @@ func (b *Budget) IsBulkIngestActive() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return time.Since(b.bulkIngestAt) < 2*bulkIngestWindow
-}
-
-func (b *Budget) hasInsertOlderThan(age time.Duration) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	for start := range b.inserts {
-		if time.Since(*start) >= age {
-			return true
-		}
-	}
-	return false
-}
-
-// NewThrottle returns the function that a background task calls between its steps. A small merge yields
-// to slow inserts, and everything else to any insert.
-func (b *Budget) NewThrottle(ctx context.Context, level Priority) func(bytes int) error {
-	var age time.Duration
-	if level == SmallMergePriority {
-		age = slowInsert
-	}
-	resumedAt := time.Now()
-	return func(int) error {
-		deadline := time.Now().Add(time.Duration(level) * time.Since(resumedAt))
-		for b.hasInsertOlderThan(age) && time.Until(deadline) > yieldStep && wait.Sleep(ctx, yieldStep) {
-			continue
-		}
-		resumedAt = time.Now()
-		return ctx.Err()
-	}
 }
 
 // WaitForBytes takes count bytes from limiter.

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 )
 
 const (
@@ -16,14 +16,11 @@ const (
 
 	// An insert first reserves an estimate of its decoded size. The estimate expires, so that a client
 	// that sends slowly is charged only for what it has sent.
-	estimateLifetime     = 2 * time.Second
-	expansionFactor      = 3 // Decoded bytes for each byte of LZ4 input.
-	unknownSizeBytes     = 512 << 10
-	readerOverheadBytes  = 128 << 10
-	maxLiveInsertBytes   = 4 << 20 // As sent.
-	smallerThanBulkRatio = 0.7
-	busyConnectionRatio  = 0.8
-	// A new connection counts as busy while more than one in busyLaneDivisor bytes of the live lane is in use.
+	estimateLifetime    = 2 * time.Second
+	expansionFactor     = 3 // Decoded bytes for each byte of LZ4 input.
+	unknownSizeBytes    = 512 << 10
+	readerOverheadBytes = 128 << 10
+	// The live lane lends its memory while at most one in busyLaneDivisor bytes of it is in use.
 	busyLaneDivisor = 4
 
 	// Larger and less urgent inserts get a later deadline. The delays are bounded, so nothing starves.
@@ -31,24 +28,7 @@ const (
 	maxSizeDeadlineDelay     = time.Second
 	deadlineDelayPerPriority = 500 * time.Millisecond
 	maxPriority              = 8
-
-	// A backfill waits for each part above undelayedPartCount, so that it settles at the rate of the merges,
-	// far below the part count at which all inserts are refused.
-	undelayedPartCount = 300
-	delayPerPart       = 2 * time.Millisecond
-	maxMergeDelay      = 2 * time.Second
 )
-
-// getCPUPriority returns the priority of the thread that builds the parts of an insert with the setting priority.
-func (l *lane) getCPUPriority(priority int) cores.Priority {
-	switch {
-	case priority > 0:
-		return cores.BackgroundPriority
-	case l.isBulk:
-		return cores.BulkPriority
-	}
-	return cores.ForegroundPriority
-}
 
 // AdmissionRequest describes an insert whose data has not been read yet.
 type AdmissionRequest struct {
@@ -68,8 +48,10 @@ type Admission struct {
 	deadline   time.Time
 	priority   int
 
-	isAttached       bool  // From then on, the goroutine holds CPU slots except while it reads from the network.
-	heldCPUSlots     int64 // In lane.cpu.
+	finishInFlow func()            // Nil after Release.
+	worker       *scheduler.Worker // Nil until acquireCPU needs it for the current lane and priority.
+
+	isAttached       bool // From then on, the goroutine holds a CPU slot except while it reads from the network.
 	receivedBytes    int64
 	bufferedBytes    int64 // Decoded rows.
 	bufferedRowCount int64
@@ -103,14 +85,10 @@ func (s *Service) Admit(ctx context.Context, request AdmissionRequest) (*Admissi
 	if sizeBytes <= 0 {
 		sizeBytes = unknownSizeBytes
 	}
-	isBusy := connection.startInsert(now)
-	if connection.busyTime == 0 {
-		// A backfill can open a connection for each insert, or a thousand at once. It then fills the live lane.
-		isBusy = s.isLiveLaneBusy()
-	}
-	a := &Admission{
-		ctx: ctx, service: s, connection: connection, startTime: now, priority: request.Priority,
-		lane: s.selectLane(isBusy, sizeBytes, request.Priority),
+	a := &Admission{ctx: ctx, service: s, connection: connection, startTime: now, priority: request.Priority, lane: &s.liveLane}
+	var volumeBytes int64
+	if volumeBytes, a.finishInFlow = s.flows.beginInsert(connection.startInsert(now), sizeBytes); volumeBytes > s.maxLiveVolumeBytes || a.priority > 0 {
+		a.lane = &s.bulkLane
 	}
 	sizeBytes = min(sizeBytes, s.spillBytes/expansionFactor)
 	a.deadline = now.Add(min(time.Duration(sizeBytes)*deadlineDelayPerByte, maxSizeDeadlineDelay) + getPriorityDelay(a.priority))
@@ -124,6 +102,7 @@ func (s *Service) Admit(ctx context.Context, request AdmissionRequest) (*Admissi
 	waitContext, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
 	if err := a.memory.acquire(waitContext, a.deadline, a.estimateBytes); err != nil {
+		a.finishInFlow()
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
@@ -137,15 +116,6 @@ func (s *Service) Admit(ctx context.Context, request AdmissionRequest) (*Admissi
 
 func (s *Service) isLiveLaneBusy() bool {
 	return s.liveLane.memory.add(0) > s.liveLane.memory.capacity/busyLaneDivisor
-}
-
-// getMergeDelay returns how long the batch that starts with request waits for this node's merges. An insert
-// that can be forwarded does not wait, because its sender would then make a second attempt.
-func (s *Service) getMergeDelay(request *commitRequest) time.Duration {
-	if !request.lane.isBulk || request.isForwarded || request.sizeBytes <= maxForwardedBytes || s.config.CountUnmergedParts == nil {
-		return 0
-	}
-	return min(time.Duration(max(s.config.CountUnmergedParts()-undelayedPartCount, 0))*delayPerPart, maxMergeDelay)
 }
 
 func getPriorityDelay(priority int) time.Duration {
@@ -205,6 +175,10 @@ func (a *Admission) DiscardPending() { a.pendingBytes, a.expandedBytes, a.decode
 func (a *Admission) Release() {
 	a.releaseCPU()
 	a.estimateTimer.Stop()
+	if a.finishInFlow != nil {
+		a.finishInFlow()
+		a.finishInFlow = nil
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.isAttached, a.estimateBytes, a.usedBytes = false, 0, 0
@@ -228,7 +202,8 @@ func (a *Admission) recordOutcome(result outcome) {
 func (a *Admission) setPriority(priority int) {
 	if priority != a.priority {
 		a.deadline = a.deadline.Add(getPriorityDelay(priority) - getPriorityDelay(a.priority))
-		a.priority = priority
+		a.releaseCPU()
+		a.priority, a.worker = priority, nil
 	}
 	if priority > 0 {
 		a.moveToBulkLane()
@@ -238,7 +213,7 @@ func (a *Admission) setPriority(priority int) {
 func (a *Admission) moveToBulkLane() {
 	if !a.lane.isBulk {
 		a.releaseCPU()
-		a.lane = &a.service.bulkLane
+		a.lane, a.worker = &a.service.bulkLane, nil
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -318,41 +293,17 @@ func (a *Admission) adjustReservation() int64 {
 	return a.memory.add(changeBytes)
 }
 
+// acquireCPU takes a CPU slot. If the insert has one, it lets more urgent work run first.
 func (a *Admission) acquireCPU() error {
-	if a.heldCPUSlots > 0 {
-		return nil
+	if a.worker == nil {
+		a.worker = a.service.scheduler.NewTask(a.lane.getClass(a.priority), a.deadline).NewWorker()
 	}
-	slotCount := getCPUSlotCount(a.priority)
-	if err := a.lane.cpu.acquire(a.ctx, a.deadline, slotCount); err != nil {
-		return err
-	}
-	a.heldCPUSlots = slotCount
-	return nil
+	return a.worker.Acquire(a.ctx)
 }
 
-func (a *Admission) releaseCPU() {
-	if a.heldCPUSlots > 0 {
-		a.lane.cpu.add(-a.heldCPUSlots)
-		a.heldCPUSlots = 0
-	}
-}
-
-// yieldCPU takes a CPU slot as if the insert had just arrived, so that a long merge shares the cores.
-func (a *Admission) yieldCPU() error {
-	a.releaseCPU()
-	a.deadline = time.Now().Add(getPriorityDelay(a.priority))
-	return a.acquireCPU()
-}
+func (a *Admission) releaseCPU() { a.worker.Release() }
 
 func refuseForOverload(format string, arguments ...any) error {
 	overloadRefusals.Inc()
 	return errcode.New(errcode.TooManySimultaneousQueries, "insert refused: "+format, arguments...)
-}
-
-// getCPUSlotCount makes an insert with a priority take two slots, so that such inserts use at most half the cores.
-func getCPUSlotCount(priority int) int64 {
-	if priority > 0 {
-		return 2
-	}
-	return 1
 }

@@ -5,19 +5,22 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 )
 
 func newAdmissionService(memoryBytes int64) *Service {
 	return &Service{
-		liveLane:   lane{memory: limiter{capacity: memoryBytes}, cpu: limiter{capacity: 1}},
-		bulkLane:   lane{isBulk: true, memory: limiter{capacity: memoryBytes}, cpu: limiter{capacity: 1}},
-		spillBytes: memoryBytes,
+		liveLane:   lane{memory: limiter{capacity: memoryBytes}},
+		bulkLane:   lane{isBulk: true, memory: limiter{capacity: memoryBytes}},
+		spillBytes: memoryBytes, scheduler: scheduler.New(1), maxLiveVolumeBytes: maxLiveInsertBytes,
 	}
 }
 
@@ -48,42 +51,71 @@ func TestLimiterServesEarliestDeadlineFirst(t *testing.T) {
 	})
 }
 
-func TestLaneFollowsUseOfConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		service := newAdmissionService(1 << 30)
-		// isBulkAfter sends 20 inserts that take 50 ms each, and reports the lane of the last.
-		isBulkAfter := func(request AdmissionRequest, pause time.Duration) (isBulk bool) {
-			request.Connection = &Connection{}
-			for range 20 {
+type producer struct {
+	clientCount     int
+	request         AdmissionRequest
+	latency, pause  time.Duration
+	keepsConnection bool
+	expectedIsBulk  bool
+}
+
+// countMisclassified sends inserts for 10 s, and judges those after the first 5.
+func (p producer) countMisclassified(t *testing.T, service *Service) int64 {
+	var count atomic.Int64
+	var clients sync.WaitGroup
+	for range p.clientCount {
+		clients.Go(func() {
+			request := p.request
+			if p.keepsConnection {
+				request.Connection = &Connection{}
+			}
+			for startTime := time.Now(); time.Since(startTime) < 10*time.Second; time.Sleep(p.pause) {
 				admission, err := service.Admit(t.Context(), request)
-				require.NoError(t, err)
-				time.Sleep(50 * time.Millisecond)
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				if admission.lane.isBulk != p.expectedIsBulk && time.Since(startTime) > 5*time.Second {
+					count.Add(1)
+				}
+				time.Sleep(p.latency)
 				admission.recordOutcome(outcome{})
 				admission.Release()
-				isBulk = admission.lane.isBulk
-				time.Sleep(pause)
 			}
-			return isBulk
-		}
-		for _, c := range []struct {
-			name           string
-			request        AdmissionRequest
-			pause          time.Duration
-			expectedIsBulk bool
-		}{
-			{"back to back", AdmissionRequest{SizeBytes: 1 << 20}, time.Millisecond, true},
-			{"with pauses", AdmissionRequest{SizeBytes: 1 << 20}, 50 * time.Millisecond, false},
-			{"large with pauses", AdmissionRequest{SizeBytes: 16 << 20}, time.Second, true},
-			{"with a priority", AdmissionRequest{SizeBytes: 100, Priority: 1}, time.Second, true},
-		} {
-			if actual := isBulkAfter(c.request, c.pause); actual != c.expectedIsBulk {
-				t.Errorf("%s: bulk lane %v, expected %v", c.name, actual, c.expectedIsBulk)
+		})
+	}
+	clients.Wait()
+	return count.Load()
+}
+
+func TestLanesSeparateBackfillFromLiveInserts(t *testing.T) {
+	const ms = time.Millisecond
+	withSize := func(sizeBytes int64) AdmissionRequest { return AdmissionRequest{SizeBytes: sizeBytes} }
+	live := producer{clientCount: 1, request: withSize(345_000), latency: 40 * ms, pause: 60 * ms, keepsConnection: true}
+	for name, other := range map[string]producer{
+		"through a load balancer": {clientCount: 10, request: withSize(690_000), latency: 100 * ms, expectedIsBulk: true},
+		"held back by merges":     {clientCount: 10, request: withSize(690_000), latency: 2000 * ms, expectedIsBulk: true},
+		"smaller batches":         {clientCount: 32, request: withSize(70_000), latency: 50 * ms, expectedIsBulk: true},
+		"equal batches":           {clientCount: 32, request: withSize(345_000), latency: 100 * ms, keepsConnection: true, expectedIsBulk: true},
+		"one connection":          {clientCount: 1, request: withSize(690_000), latency: 30 * ms, keepsConnection: true, expectedIsBulk: true},
+		"rare large inserts":      {clientCount: 1, request: withSize(16 << 20), latency: 500 * ms, pause: 3000 * ms, expectedIsBulk: true},
+		"largest size class":      {clientCount: 1, request: withSize(maxLiveInsertBytes), latency: 500 * ms, expectedIsBulk: true},
+		"with a priority":         {clientCount: 1, request: AdmissionRequest{SizeBytes: 100, Priority: 1}, pause: 1000 * ms, expectedIsBulk: true},
+		"many small producers":    {clientCount: 500, request: withSize(1), latency: 20 * ms, pause: 1000 * ms},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			service := newAdmissionService(1 << 30)
+			var producers sync.WaitGroup
+			for _, p := range []producer{live, other} {
+				producers.Go(func() {
+					if count := p.countMisclassified(t, service); count > 0 {
+						t.Errorf("%s: %d inserts of %+v got the other lane", name, count, p)
+					}
+				})
 			}
-		}
-		if service.selectLane(true, 1<<19, 0).isBulk {
-			t.Error("an insert of half the size of the backfill's is in the bulk lane")
-		}
-	})
+			producers.Wait()
+		})
+	}
 }
 
 func TestOverloadDelaysAndThenRefuses(t *testing.T) {
@@ -121,27 +153,6 @@ func TestOverloadDelaysAndThenRefuses(t *testing.T) {
 			t.Errorf("one block beyond twice the capacity: %v, expected a permanent error", err)
 		}
 	})
-}
-
-func TestOnlyBackfillWaitsForMerges(t *testing.T) {
-	s := &Service{bulkLane: lane{isBulk: true}}
-	backfill := commitRequest{lane: &s.bulkLane, sizeBytes: maxLiveInsertBytes}
-	for name, c := range map[string]struct {
-		request   commitRequest
-		partCount int
-		expected  time.Duration
-	}{
-		"merges keep up":     {backfill, undelayedPartCount, 0},
-		"merges are behind":  {backfill, undelayedPartCount + 100, 100 * delayPerPart},
-		"delay is bounded":   {backfill, 5000, maxMergeDelay},
-		"live insert":        {commitRequest{lane: &s.liveLane, sizeBytes: maxLiveInsertBytes}, 5000, 0},
-		"forwardable insert": {commitRequest{lane: &s.bulkLane, sizeBytes: maxForwardedBytes}, 5000, 0},
-	} {
-		s.config.CountUnmergedParts = func() int { return c.partCount }
-		if delay := s.getMergeDelay(&c.request); delay != c.expected {
-			t.Errorf("%s: delay %v, expected %v", name, delay, c.expected)
-		}
-	}
 }
 
 func TestManyNewConnectionsLeaveCapacityInLiveLane(t *testing.T) {

@@ -13,10 +13,8 @@ import (
 )
 
 const (
-	// maxBatchBytes keeps the build of a combined part within a few scheduler time slices.
-	maxBatchBytes = 12 << 20
-	// bytesPerRunningBatch is the queue size that justifies one more concurrent batch.
-	bytesPerRunningBatch = 4 << 20
+	// refillPercent is below 100 because a load balancer sends some clients to other nodes, and batches vary in size.
+	refillPercent = 75
 	// queueTimeout bounds the wait for the start of a batch.
 	queueTimeout = 5 * time.Second
 	// minSaveTime is the remaining time below which an insert joins no batch, which would get its deadline.
@@ -79,12 +77,18 @@ type queue struct {
 	requests     []*commitRequest
 	sizeBytes    int64
 	runningCount int
-	timer        *time.Timer // Starts a batch when the first request has waited for maxQueueDelay.
+	timer        *time.Timer // Starts the next batch when it is due.
+	// Until refillDeadline, the queue expects the clients of the last batch to fill it to expectedBytes again.
+	expectedBytes  int64
+	refillDeadline time.Time
 }
 
 // combiner is a group commit. An insert that finds its queue idle starts at once. Inserts that arrive
 // while a batch runs wait and form the next batch, which has one part for each partition. The number of
 // parts, fsyncs and registry transactions therefore follows the commit latency, not the insert rate.
+//
+// The clients of a backfill send again as soon as they are answered. Its next batch waits for them, for at most as long as
+// the last one took, because a part of twice the size costs less to store and to merge than two.
 type combiner struct {
 	maxRunningCount int                    // For each queue.
 	saveBatch       func([]*commitRequest) // Sets the outcome of each request.
@@ -143,17 +147,33 @@ func (c *combiner) startBatches(key queueKey, q *queue) {
 		q.timer.Stop()
 	}
 	for len(q.requests) > 0 && q.runningCount < c.maxRunningCount {
-		remainingDelay := key.lane.maxQueueDelay - time.Since(q.requests[0].queueTime)
-		if remainingDelay > 0 && q.sizeBytes < min(maxBatchBytes, int64(q.runningCount)*bytesPerRunningBatch) {
+		if remainingDelay := q.getStartDelay(key.lane); remainingDelay > 0 {
 			c.startTimer(key, q, remainingDelay)
 			return
 		}
 		q.runningCount++
-		go c.runBatch(key, q, q.takeBatch())
+		go c.runBatch(key, q, q.takeBatch(key.lane.maxBatchBytes))
 	}
-	if q.runningCount == 0 && c.queues[key] == q {
+	if q.runningCount > 0 || c.queues[key] != q {
+		return
+	}
+	if remainingTime := time.Until(q.refillDeadline); remainingTime > 0 {
+		c.startTimer(key, q, remainingTime)
+	} else {
 		delete(c.queues, key)
 	}
+}
+
+// getStartDelay returns the time until the next batch is due, unless more requests arrive.
+func (q *queue) getStartDelay(l *lane) time.Duration {
+	switch {
+	case q.sizeBytes >= l.maxBatchBytes:
+	case q.sizeBytes < int64(q.runningCount)*l.bytesPerRunningBatch:
+		return l.maxQueueDelay - time.Since(q.requests[0].queueTime)
+	case q.sizeBytes < q.expectedBytes:
+		return time.Until(q.refillDeadline)
+	}
+	return 0
 }
 
 func (c *combiner) startTimer(key queueKey, q *queue, delay time.Duration) {
@@ -169,8 +189,12 @@ func (c *combiner) startTimer(key queueKey, q *queue, delay time.Duration) {
 }
 
 func (c *combiner) runBatch(key queueKey, q *queue, batch []*commitRequest) {
+	startTime := time.Now()
 	c.saveBatch(batch)
 	c.mutex.Lock()
+	if key.lane.isBulk {
+		q.expectRefill(batch, min(time.Since(startTime), key.lane.maxQueueDelay))
+	}
 	q.runningCount--
 	c.startBatches(key, q)
 	c.mutex.Unlock()
@@ -179,8 +203,16 @@ func (c *combiner) runBatch(key queueKey, q *queue, batch []*commitRequest) {
 	}
 }
 
+// expectRefill makes the next batch wait up to timeout for most of the clients of finished.
+func (q *queue) expectRefill(finished []*commitRequest, timeout time.Duration) {
+	q.expectedBytes, q.refillDeadline = q.sizeBytes, time.Now().Add(timeout)
+	for _, request := range finished {
+		q.expectedBytes += request.sizeBytes * refillPercent / 100
+	}
+}
+
 // takeBatch removes the oldest requests that fit in one batch.
-func (q *queue) takeBatch() (batch []*commitRequest) {
+func (q *queue) takeBatch(maxBatchBytes int64) (batch []*commitRequest) {
 	var sizeBytes int64
 	var shareCount, partitionIDBytes int
 	partitionIDs := map[string]bool{}

@@ -28,7 +28,7 @@ type combinerFixture struct {
 
 func newCombinerFixture(maxRunningCount int) *combinerFixture {
 	f := &combinerFixture{started: make(chan []byte, 16), finish: make(chan struct{}), outcomes: make(chan outcome, 16)}
-	f.lane.maxQueueDelay = time.Second
+	f.lane.maxQueueDelay, f.lane.maxBatchBytes, f.lane.bytesPerRunningBatch = time.Second, maxLiveBatchBytes, liveBytesPerRunningBatch
 	f.maxRunningCount, f.queues = maxRunningCount, map[queueKey]*queue{}
 	f.saveBatch = func(batch []*commitRequest) {
 		var ids []byte
@@ -85,18 +85,44 @@ func TestCombinerStartsMoreBatchesForSizeOrDelay(t *testing.T) {
 		defer close(f.finish)
 		f.submitInsert(t.Context(), 1, 100)
 		f.expectBatch(t, 1)
-		f.submitInsert(t.Context(), 2, bytesPerRunningBatch)
+		f.submitInsert(t.Context(), 2, liveBytesPerRunningBatch)
 		f.expectBatch(t, 2)
 		f.submitInsert(t.Context(), 3, 100)
 		f.expectBatch(t)
 		time.Sleep(f.lane.maxQueueDelay)
 		f.expectBatch(t, 3)
 
-		f.submitInsert(t.Context(), 4, maxBatchBytes)
+		f.submitInsert(t.Context(), 4, maxLiveBatchBytes)
 		if actual := <-f.outcomes; !errcode.Is(actual.err, errcode.TooManySimultaneousQueries) {
 			t.Errorf("insert behind three stalled batches: %v, expected a refusal", actual.err)
 		}
 		f.expectBatch(t)
+	})
+}
+
+func TestBatchOfBackfillWaitsForClientsOfLastOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batchTime = 100 * time.Millisecond
+		f := newCombinerFixture(1)
+		defer close(f.finish)
+		f.lane.isBulk = true
+		finishBatch := func() {
+			time.Sleep(batchTime)
+			f.finish <- struct{}{}
+		}
+		f.submitInsert(t.Context(), 1, 100)
+		f.expectBatch(t, 1)
+		f.submitInsert(t.Context(), 2, 100)
+		finishBatch()
+		f.expectBatch(t)
+		f.submitInsert(t.Context(), 3, 100)
+		f.expectBatch(t, 2, 3)
+
+		f.submitInsert(t.Context(), 4, 100)
+		finishBatch()
+		f.expectBatch(t)
+		time.Sleep(batchTime) // The clients do not return.
+		f.expectBatch(t, 4)
 	})
 }
 
@@ -131,7 +157,7 @@ func TestBatchOfInsertsWithManyPartitionsFitsOneEntry(t *testing.T) {
 		for range c.insertCount {
 			q.requests = append(q.requests, &commitRequest{partitions: partitions})
 		}
-		insert.Blocks = slices.Repeat([]manifest.InsertedBlock{{Parts: indexes}}, len(q.takeBatch()))
+		insert.Blocks = slices.Repeat([]manifest.InsertedBlock{{Parts: indexes}}, len(q.takeBatch(maxLiveBatchBytes)))
 		encoded, err := cbor.Marshal(insert)
 		if err != nil || len(encoded) > 1<<20 || len(insert.Blocks) < c.insertCount/2 {
 			t.Errorf("%+v: %d blocks in %d bytes (%v), expected at least half of them in at most 1 MiB", c, len(insert.Blocks), len(encoded), err)

@@ -260,10 +260,10 @@ func (i *Insert) Append(batch *format.Batch) error {
 		return err
 	}
 	err := i.addBatch(batch)
-	i.admission.releaseCPU() // Lets an insert with an earlier deadline run between the batches of a long one.
 	if err == nil && i.admission.isAttached {
 		return i.admission.acquireCPU()
 	}
+	i.admission.releaseCPU()
 	return err
 }
 

@@ -187,7 +187,6 @@ func (i *Insert) addChunks(batch *format.Batch, chunkRows int) error {
 				chunk.Missing[index] = missing[start:end]
 			}
 		}
-		i.admission.releaseCPU()
 		if err := errors.Join(i.ctx.Err(), i.admission.acquireCPU()); err != nil {
 			return err
 		}

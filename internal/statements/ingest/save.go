@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/clientconn"
-	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -32,15 +31,13 @@ func (s *Service) saveBatch(requests []*commitRequest) {
 	// No client's disconnection may cancel the inserts of the others.
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	time.Sleep(min(s.getMergeDelay(first), timeout-minSaveTime))
-	build := func(ctx context.Context, requests []*commitRequest, selections []shard.Selection) (parts []shard.Part, release func(), err error) {
-		slotCount := getCPUSlotCount(first.priority)
-		if err := first.lane.cpu.acquire(ctx, first.deadline, slotCount); err != nil {
+	build := func(ctx context.Context, requests []*commitRequest, selections []shard.Selection) ([]shard.Part, func(), error) {
+		worker := s.scheduler.NewTask(first.lane.getClass(first.priority), first.deadline).NewWorker()
+		if worker.Acquire(ctx) != nil {
 			return nil, nil, refuseForOverload("no CPU slot became free within %v", timeout.Round(time.Second))
 		}
-		defer first.lane.cpu.add(-slotCount)
-		cores.Run(first.lane.getCPUPriority(first.priority), func() { parts, release, err = buildParts(requests, selections) })
-		return parts, release, err
+		defer worker.Release()
+		return buildParts(requests, selections)
 	}
 	// An entry has one verdict for each block ID, and a request must not get that of another which was left out.
 	hasBlockID := make(map[schema.BlockID]bool, len(requests))

@@ -131,7 +131,6 @@ func TestWaitsOfInsertShareOneDeadline(t *testing.T) {
 	}}
 	synctest.Test(t, func(t *testing.T) {
 		start, memory := time.Now(), &f.leader.liveLane.memory
-		f.leader.typicalBusyBytes.Store(maxLiveInsertBytes)
 		memory.add(memory.capacity)
 		time.AfterFunc(admissionTimeout-time.Second, func() { memory.add(-memory.capacity) })
 		_, err := insertText(t.Context(), f.leader, Options{}, "CSV", "1,1,a\n")

@@ -17,8 +17,8 @@
 // Nothing leaves the node before the last row has been read, so a bad insert stores nothing. Combined
 // inserts keep their own block IDs and outcomes.
 //
-// Live inserts and backfills use separate lanes of memory, CPU slots and queues. The lane follows from the
-// size of the insert, its priority and how busy its connection has been, so clients need no setting.
+// Live inserts and backfills use separate lanes of memory and queues, and separate classes of package scheduler. The lane
+// follows from the priority of the insert and the volume of similar ones, so clients need no setting.
 package ingest
 
 import (
@@ -26,7 +26,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,6 +34,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/cores"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/peer"
@@ -51,6 +51,13 @@ const (
 
 	liveQueueDelay = 20 * time.Millisecond
 	bulkQueueDelay = 200 * time.Millisecond
+
+	// maxLiveBatchBytes keeps the build of a combined part within a few time slices.
+	maxLiveBatchBytes        = 12 << 20
+	liveBytesPerRunningBatch = 4 << 20
+	// A batch of a backfill has at most one in bulkBatchDivisor bytes of the insert memory, so that several can be in progress.
+	bulkBatchDivisor  = 8
+	maxBulkBatchBytes = 32 << 20
 )
 
 var (
@@ -97,8 +104,6 @@ type Config struct {
 	Catalog contentid.Catalog
 	// MayHaveOlderInserts says that this node has not run 76083bc, so that the cluster can have come directly from an earlier release.
 	MayHaveOlderInserts bool
-	// CountUnmergedParts, if not nil, returns the part count of the partition whose merges are furthest behind.
-	CountUnmergedParts func() int
 	// SpillDirectory holds the temporary files of large inserts. New empties it.
 	SpillDirectory string
 	// ApplyDiskReserve, if not nil, wraps each of those files, so that its writes fail before the disk is full.
@@ -113,8 +118,10 @@ type Service struct {
 	config             Config
 	liveLane, bulkLane lane
 	combiner           combiner
-	spillBytes         int64        // The most that one insert keeps in memory.
-	typicalBusyBytes   atomic.Int64 // Moving average of the size of the inserts of busy connections.
+	spillBytes         int64 // The most that one insert keeps in memory.
+	scheduler          *scheduler.Scheduler
+	flows              flowTable
+	maxLiveVolumeBytes int64
 	contents           *contentid.Service
 	lateForwardTimeout time.Duration // defaultLateForwardTimeout, except in tests.
 }
@@ -126,11 +133,20 @@ func New(config Config) (*Service, error) {
 	}
 	coreCount := int64(cores.Count())
 	memoryBytes := cmp.Or(config.MemoryBytes, min(max(coreCount*memoryBytesPerCore, minMemoryBytes), maxMemoryBytes))
+	bulkBatchBytes := min(memoryBytes/bulkBatchDivisor, maxBulkBatchBytes)
 	s := &Service{
-		config:     config,
-		liveLane:   lane{memory: limiter{capacity: memoryBytes / 4}, cpu: limiter{capacity: coreCount}, maxQueueDelay: liveQueueDelay},
-		bulkLane:   lane{isBulk: true, memory: limiter{capacity: memoryBytes}, cpu: limiter{capacity: coreCount}, maxQueueDelay: bulkQueueDelay},
-		spillBytes: min(memoryBytes*3/4, maxBufferedBytes),
+		config:    config,
+		scheduler: scheduler.Default,
+		liveLane: lane{
+			memory:        limiter{capacity: memoryBytes / 4},
+			maxQueueDelay: liveQueueDelay, maxBatchBytes: maxLiveBatchBytes, bytesPerRunningBatch: liveBytesPerRunningBatch,
+		},
+		bulkLane: lane{
+			isBulk: true, memory: limiter{capacity: memoryBytes},
+			maxQueueDelay: bulkQueueDelay, maxBatchBytes: bulkBatchBytes, bytesPerRunningBatch: bulkBatchBytes,
+		},
+		maxLiveVolumeBytes: max(coreCount*liveVolumeBytesPerCore, maxLiveInsertBytes),
+		spillBytes:         min(memoryBytes*3/4, maxBufferedBytes),
 	}
 	s.contents = contentid.NewService(contentid.Config{
 		Shards: config.Shards, Catalog: config.Catalog, FormatVersion: config.FormatVersion, MayHaveOlderInserts: config.MayHaveOlderInserts,

@@ -256,7 +256,7 @@ func (i *Insert) mergeRuns(ctx context.Context, request *commitRequest, insert p
 	buffered := bufio.NewWriterSize(w, mergeWriteBufferBytes)
 	summary, err := merge.Run(ctx, buffered, sources, merge.Options{
 		Table: i.table, Defaults: i.layout, Shard: request.Shard, SingleInsert: &insert,
-		Throttle: func(int) error { return i.admission.yieldCPU() },
+		Throttle: func(int) error { return i.admission.acquireCPU() },
 		CreateScratchFile: func(uint64) (merge.ScratchFile, error) {
 			path := i.spill.makePath()
 			output, err := i.service.createSpillFile(path)

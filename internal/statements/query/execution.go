@@ -77,7 +77,7 @@ func (e *Executor) newQueryMemory(s *session) *operator.Memory {
 }
 
 func (e *Executor) newEnvironment(ctx context.Context, s *session, memory *operator.Memory) *operator.Environment {
-	threadCount := cmp.Or(min(s.Settings.MaxThreads, 4*cores.Count()), cores.CountQueryThreads())
+	threadCount := cmp.Or(min(s.Settings.MaxThreads, 4*cores.Count()), cores.Count())
 	options := expr.Options{Now: s.Now, Database: s.Database, User: s.User, HostName: e.config.NodeName}
 	return operator.NewEnvironment(ctx, threadCount, memory, options)
 }

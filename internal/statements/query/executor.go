@@ -18,6 +18,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/replica/peer"
@@ -25,7 +26,6 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
-	"lodestone.example/lodestone.git/internal/statements/query/scan"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -121,7 +121,7 @@ type Executor struct {
 	// unresponsiveSince maps the name of a node to the time at which it last failed to answer a query.
 	unresponsiveSince sync.Map
 	timing            timing
-	scanSlots         *scan.Slots
+	scheduler         *scheduler.Scheduler
 	leases            leaseTable
 }
 
@@ -131,7 +131,7 @@ func New(config Config) *Executor {
 	e := &Executor{config: config, memory: operator.NewMemory(nil, "the queries of node "+config.NodeName, limitBytes), timing: defaultTiming}
 	e.memory.SetDisk(config.Disk)
 	e.allTrackedMemory = operator.NewMemory(nil, "", limitBytes/trackedShare)
-	e.scanSlots = scan.NewSlots(cores.Count())
+	e.scheduler = scheduler.Default
 	e.node, _ = config.Topology.FindNode(config.NodeName)
 	e.leases.entries = map[string]*leaseEntry{}
 	leaseMethod.Handle(config.PeerServer, e.serveLease)

@@ -189,7 +189,7 @@ func (r *fragmentRun) openScan(environment *operator.Environment, snapshot *part
 			"the query was planned at version %d of table %s, and its columns or names changed at version %d; retry the query",
 			planned.Version, planned.Name, snapshot.Table.FenceVersion)
 	}
-	request := scan.Request{Snapshot: snapshot, Columns: r.fragment.Source.Columns, Counters: &r.counters, Slots: r.executor.scanSlots}
+	request := scan.Request{Snapshot: snapshot, Columns: r.fragment.Source.Columns, Counters: &r.counters, Scheduler: r.executor.scheduler}
 	request.IsStreamed = !slices.ContainsFunc(r.fragment.Steps, func(step plan.Step) bool { return step.Aggregate != nil || step.Sort != nil })
 	if len(steps) > 0 && steps[0].Filter != nil {
 		request.Filter, request.Output, steps = steps[0].Filter.Expression, steps[0].Output, steps[1:]

@@ -8,8 +8,8 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
-	"lodestone.example/lodestone.git/internal/statements/query/scan"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -89,7 +89,7 @@ func (c *testCluster) waitUntilSnapshotsAreReleased() {
 func TestReferencesSeeOneState(t *testing.T) {
 	c := startPairCluster(t)
 	for _, node := range c.nodes {
-		node.executor.scanSlots = scan.NewSlots(1)
+		node.executor.scheduler = scheduler.New(1)
 	}
 	for text, expected := range map[string]string{
 		"SELECT count() FROM ids UNION ALL SELECT count() FROM ids":                        "40000\n40000\n",

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/statements/query/scan"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -18,7 +18,7 @@ func TestOnlyLargeScanWaitsForSlot(t *testing.T) {
 	c.createTable("CREATE TABLE large ENGINE = MergeTree PARTITION BY id % 1 ORDER BY (id) AS SELECT number AS id FROM numbers(20000)")
 	c.createTable("CREATE TABLE small ENGINE = MergeTree PARTITION BY id % 1 ORDER BY (id) AS SELECT number AS id FROM numbers(5)")
 	for _, node := range c.nodes {
-		node.executor.scanSlots = scan.NewSlots(0)
+		node.executor.scheduler = scheduler.New(0)
 	}
 	_, _, err := c.nodes["s1r1"].runFormatted("SELECT sum(id) FROM large SETTINGS max_execution_time = 0.3", "TSV")
 	checkError(t, err, errcode.TimeoutExceeded, "max_execution_time")
@@ -33,7 +33,7 @@ func TestAggregationKeepsSlot(t *testing.T) {
 	c := startCluster(t, 1)
 	c.createTable("CREATE TABLE large ENGINE = MergeTree PARTITION BY id % 1 ORDER BY (id) AS SELECT number AS id FROM numbers(20000)")
 	node := c.nodes["s1r1"]
-	node.executor.scanSlots = scan.NewSlots(1)
+	node.executor.scheduler = scheduler.New(1)
 	node.setIntercept(func(_ context.Context, _ part.ReadOptions, snapshot *part.Snapshot) error {
 		snapshot.ReleasePartition = func(int) { time.Sleep(time.Millisecond) } // The worker calls it after aggregating its last block.
 		return nil

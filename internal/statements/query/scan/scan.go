@@ -18,6 +18,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/layout"
@@ -49,12 +50,12 @@ func (c *Counters) AddRows(rowCount, sizeBytes uint64) error {
 
 // Request describes a scan.
 type Request struct {
-	Snapshot *part.Snapshot
-	Columns  []plan.SourceColumn
-	Filter   sql.Expression // Optional.
-	Output   []string       // Names among Columns.
-	Counters *Counters
-	Slots    *Slots // Optional.
+	Snapshot  *part.Snapshot
+	Columns   []plan.SourceColumn
+	Filter    sql.Expression // Optional.
+	Output    []string       // Names among Columns.
+	Counters  *Counters
+	Scheduler *scheduler.Scheduler // Optional.
 	// IsStreamed says that the consumer can wait for a client or a peer, and so must run without a slot.
 	IsStreamed bool
 	// Steps, which must be row-local, are applied to the rows of a streamed scan before its worker releases the slot.
@@ -75,6 +76,7 @@ type scanner struct {
 	cutoff       *operator.Cutoff // Nil unless ORDER BY ... LIMIT sorts by one of Columns first.
 	cutoffColumn int
 	tasks        taskStack
+	cpuTask      *scheduler.Task // Nil if the scan needs no slots.
 
 	startMutex     sync.Mutex
 	startingWorker *worker // The one that creates its consumer. It holds startMutex.
@@ -131,12 +133,12 @@ func (s *scanner) applyStreamedSteps(environment *operator.Environment, source o
 				return consume
 			}
 			return func(block *column.Block) error {
-				slot.share.hasStreamedRows.Store(true)
-				slot.releaseSlot()
+				s.cpuTask.DisableRefusal()
+				slot.Release()
 				if err := consume(block); err != nil {
 					return err
 				}
-				return slot.acquireSlot(ctx) // A step can make more blocks from the same input.
+				return slot.Acquire(ctx) // A step can make more blocks from the same input.
 			}
 		})
 	}
@@ -163,10 +165,12 @@ func (s *scanner) run(ctx context.Context, threadCount int, newConsumer func() o
 	s.tasks.initialize(tasks)
 	// A table of a few rows is read by one worker, which keeps its rows in order.
 	workerCount := int(min(uint64(threadCount), rowCount/part.MaximumGranuleRows+1))
-	share := &slotShare{}
+	if s.Scheduler != nil && rowCount >= part.MaximumGranuleRows { // A smaller scan costs about as much as its request.
+		s.cpuTask = s.Scheduler.NewScan()
+	}
 	return operator.RunWorkers(ctx, workerCount, func(ctx context.Context, _ int) error {
-		if s.Slots != nil {
-			finish, err := s.Slots.registerWorker(ctx)
+		if s.Scheduler != nil {
+			finish, err := s.Scheduler.RegisterWorker(ctx)
 			if err != nil {
 				return err
 			}
@@ -175,11 +179,11 @@ func (s *scanner) run(ctx context.Context, threadCount int, newConsumer func() o
 		defer context.AfterFunc(ctx, s.tasks.stop)()
 		w := s.newWorker(ctx, newConsumer)
 		defer w.release()
-		if s.Slots != nil && rowCount >= part.MaximumGranuleRows { // A smaller scan costs about as much as its request.
-			w.slot = s.Slots.newHolder(share)
+		if s.cpuTask != nil {
+			w.slot = s.cpuTask.NewWorker()
 		}
 		for {
-			next, ok := s.tasks.pop(w.slot.releaseSlot)
+			next, ok := s.tasks.pop(w.slot.Release)
 			if !ok {
 				return ctx.Err()
 			}

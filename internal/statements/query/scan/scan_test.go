@@ -1,8 +1,6 @@
 package scan
 
 import (
-	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +9,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
@@ -18,7 +17,7 @@ import (
 	"lodestone.example/lodestone.git/internal/storage/part/parttest"
 )
 
-func newStreamedRequest(t *testing.T, slots *Slots, partCount, partRowCount int) Request {
+func newStreamedRequest(t *testing.T, slots *scheduler.Scheduler, partCount, partRowCount int) Request {
 	table, store := parttest.NewTable([]*column.Type{column.UInt32}, 1), parttest.NewStore(part.CacheOptions{})
 	rows := &column.Block{RowCount: partRowCount, Vectors: []column.Vector{column.NewFixed(column.FillSequence(nil, partRowCount)...)}}
 	var files []*part.File
@@ -28,12 +27,12 @@ func newStreamedRequest(t *testing.T, slots *Slots, partCount, partRowCount int)
 	return Request{
 		Snapshot: &part.Snapshot{Table: table, Partitions: []*part.Partition{part.NewPartition("all", files)}},
 		Columns:  []plan.SourceColumn{{Field: column.Field{Name: "c1", Type: column.UInt32}, ID: 1}},
-		Output:   []string{"c1"}, Counters: &Counters{}, Slots: slots, IsStreamed: true,
+		Output:   []string{"c1"}, Counters: &Counters{}, Scheduler: slots, IsStreamed: true,
 	}
 }
 
 // measureStreamedScan returns the duration of a scan by four workers. In a synctest bubble only waits take time.
-func measureStreamedScan(t *testing.T, slots *Slots, partCount, partRowCount int) time.Duration {
+func measureStreamedScan(t *testing.T, slots *scheduler.Scheduler, partCount, partRowCount int) time.Duration {
 	stream, err := NewStream(operator.NewEnvironment(t.Context(), 4, operator.NewMemory(nil, "", 0), expr.Options{}), newStreamedRequest(t, slots, partCount, partRowCount))
 	require.NoError(t, err)
 	var rowCount atomic.Int64
@@ -51,19 +50,24 @@ func measureStreamedScan(t *testing.T, slots *Slots, partCount, partRowCount int
 	return time.Since(start)
 }
 
-// startEndlessScans runs scanCount scans until the test ends, and then checks that the only slot is free.
-func startEndlessScans(t *testing.T, slots *Slots, scanCount int) {
+// timeSlice is that of package scheduler.
+const timeSlice = 4 * time.Millisecond
+
+func countHeldSlots(slots *scheduler.Scheduler) int {
+	return slots.GetLoad(scheduler.ShortQuery).RunningCount + slots.GetLoad(scheduler.LongQuery).RunningCount
+}
+
+// startEndlessScan runs a scan until the test ends, and then checks that no slot is held.
+func startEndlessScan(t *testing.T, slots *scheduler.Scheduler) {
 	var scans sync.WaitGroup
-	for range scanCount {
-		scans.Go(func() {
-			if err := runTasks(t.Context(), slots, 1e6); !errors.Is(err, context.Canceled) {
-				t.Errorf("a long scan ended with error %v, expected %v", err, context.Canceled)
-			}
-		})
-	}
+	scans.Go(func() {
+		for worker := slots.NewScan().NewWorker(); worker.Acquire(t.Context()) == nil; {
+			time.Sleep(timeSlice)
+		}
+	})
 	t.Cleanup(func() {
-		if scans.Wait(); slots.freeCount != 1 {
-			t.Errorf("%d slots are free, expected 1", slots.freeCount)
+		if scans.Wait(); countHeldSlots(slots) != 0 {
+			t.Errorf("%d slots are held, expected 0", countHeldSlots(slots))
 		}
 	})
 	time.Sleep(time.Second)
@@ -71,7 +75,7 @@ func startEndlessScans(t *testing.T, slots *Slots, scanCount int) {
 
 func TestIdleWorkerHoldsNoSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if duration := measureStreamedScan(t, NewSlots(1), 1, 4*part.MaximumGranuleRows); duration >= timeSlice {
+		if duration := measureStreamedScan(t, scheduler.New(1), 1, 4*part.MaximumGranuleRows); duration >= timeSlice {
 			t.Errorf("the only scan waited for %v", duration)
 		}
 	})
@@ -79,22 +83,10 @@ func TestIdleWorkerHoldsNoSlot(t *testing.T) {
 
 func TestScanOfManyPartsQueuesOncePerTimeSlice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		slots := NewSlots(1)
-		startEndlessScans(t, slots, 1)
+		slots := scheduler.New(1)
+		startEndlessScan(t, slots)
 		if duration := measureStreamedScan(t, slots, 100, 100); duration > 5*timeSlice {
 			t.Errorf("the scan of 100 parts waited for %v", duration)
-		}
-	})
-}
-
-func TestLookupNeedsNoAdmission(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const scanCount = 2 * maxShortScans
-		slots := NewSlots(1)
-		startEndlessScans(t, slots, scanCount)
-		start := time.Now()
-		if err := runTasks(t.Context(), slots, 1); err != nil || time.Since(start) > scanCount*timeSlice {
-			t.Errorf("the lookup ended after %v with error %v", time.Since(start), err)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
@@ -25,13 +26,13 @@ func (observedReservation) Release() {}
 
 func TestStreamedScanHoldsSlotInStepsButNotInConsumer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		slots, isRunning, reserveCount := NewSlots(1), false, 0
+		slots, isRunning, reserveCount := scheduler.New(1), false, 0
 		environment := operator.NewEnvironment(t.Context(), 1, operator.NewMemory(nil, "", 0), expr.Options{})
 		environment.Options.Resources.NewReservation = func() expr.Reservation {
 			return observedReservation(func() {
 				if isRunning {
-					if reserveCount++; slots.freeCount != 0 {
-						t.Errorf("%d slots are free in the expression, expected 0", slots.freeCount)
+					if reserveCount++; countHeldSlots(slots) != 1 {
+						t.Errorf("%d slots are held in the expression, expected 1", countHeldSlots(slots))
 					}
 				}
 			})
@@ -44,8 +45,8 @@ func TestStreamedScanHoldsSlotInStepsButNotInConsumer(t *testing.T) {
 		require.NoError(t, err)
 		isRunning = true
 		require.NoError(t, stream.RunSerial(t.Context(), func(*column.Block) error {
-			if slots.freeCount != 1 {
-				t.Errorf("%d slots are free in the consumer, expected 1", slots.freeCount)
+			if countHeldSlots(slots) != 0 {
+				t.Errorf("%d slots are held in the consumer, expected 0", countHeldSlots(slots))
 			}
 			return nil
 		}))

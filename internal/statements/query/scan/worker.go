@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
@@ -27,7 +28,7 @@ type worker struct {
 	newConsumer func() operator.Consumer
 	consumer    operator.Consumer // Nil until the first block, so that an idle worker allocates no state downstream.
 	subtasks    []task
-	slot        *slotHolder // Nil if the scan needs none.
+	slot        *scheduler.Worker // Nil if the scan needs none.
 
 	analyzers  []*expr.RangeAnalyzer // For each condition. Nil until used, like evaluators.
 	evaluators []*expr.Evaluator
@@ -52,7 +53,7 @@ func (s *scanner) newWorker(ctx context.Context, newConsumer func() operator.Con
 
 // release returns the memory of the worker's buffers, and its slot.
 func (w *worker) release() {
-	w.slot.releaseSlot()
+	w.slot.Release()
 	w.granule.reservation.Release()
 	for _, evaluator := range w.evaluators {
 		if evaluator != nil {
@@ -65,7 +66,7 @@ func (w *worker) release() {
 func (w *worker) waitForSlot(ctx context.Context) error {
 	w.Counters.ComputingCount.Add(1)
 	defer w.Counters.ComputingCount.Add(-1)
-	return w.slot.acquireSlot(ctx)
+	return w.slot.Acquire(ctx)
 }
 
 func (w *worker) runTask(ctx context.Context, t task) error {

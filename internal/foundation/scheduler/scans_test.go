@@ -1,4 +1,4 @@
-package scan
+package scheduler
 
 import (
 	"context"
@@ -16,11 +16,11 @@ import (
 const taskDuration = 10 * time.Millisecond
 
 // runTasks uses a slot as a scan of taskCount tasks does.
-func runTasks(ctx context.Context, slots *Slots, taskCount int) error {
-	holder := slots.newHolder(&slotShare{})
-	defer holder.releaseSlot()
+func runTasks(ctx context.Context, slots *Scheduler, taskCount int) error {
+	worker := slots.NewScan().NewWorker()
+	defer worker.Release()
 	for range taskCount {
-		if err := holder.acquireSlot(ctx); err != nil {
+		if err := worker.Acquire(ctx); err != nil {
 			return err
 		}
 		time.Sleep(taskDuration)
@@ -32,12 +32,12 @@ func runTasks(ctx context.Context, slots *Slots, taskCount int) error {
 func TestOverloadFinishesSomeScansAndRefusesOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const scanCount, taskCount = 200, 200
-		slots := NewSlots(1)
+		slots := New(1)
 		var finishedCount atomic.Int32
 		var scans sync.WaitGroup
 		for range scanCount {
 			scans.Go(func() {
-				ctx, cancel := context.WithTimeout(t.Context(), 3*startTimeout)
+				ctx, cancel := context.WithTimeout(t.Context(), 3*scanStartTimeout)
 				defer cancel()
 				if err := runTasks(ctx, slots, taskCount); err == nil {
 					finishedCount.Add(1)
@@ -55,9 +55,9 @@ func TestOverloadFinishesSomeScansAndRefusesOthers(t *testing.T) {
 
 func TestShortScanPassesLongAndBlockedOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		slots := NewSlots(1)
-		const longScanCount = 2 * maxShortScans
-		require.NoError(t, slots.newHolder(&slotShare{}).acquireSlot(t.Context())) // It never releases its slot.
+		slots := New(1)
+		const longScanCount = 2 * maxAdmittedScans
+		require.NoError(t, slots.NewScan().NewWorker().Acquire(t.Context())) // It never releases its slot.
 		ctx, cancel := context.WithCancel(t.Context())
 		var scans sync.WaitGroup
 		for range longScanCount {
@@ -73,30 +73,51 @@ func TestShortScanPassesLongAndBlockedOnes(t *testing.T) {
 			t.Errorf("the short scan ended after %v with error %v", time.Since(start), err)
 		}
 		cancel()
-		if scans.Wait(); slots.freeCount != 1 {
-			t.Errorf("%d slots are free, expected 1", slots.freeCount)
+		if scans.Wait(); len(slots.running) != 1 {
+			t.Errorf("%d workers hold a slot, expected only the blocked one", len(slots.running))
 		}
 	})
 }
 
 func TestAbandonedWorkersAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		slots := NewSlots(1)
+		slots := New(1)
 		ctx, cancel := context.WithCancel(t.Context())
 		var finishLast func()
 		for range maxAbandonedWorkers {
 			var err error
-			finishLast, err = slots.registerWorker(ctx)
+			finishLast, err = slots.RegisterWorker(ctx)
 			require.NoError(t, err)
 		}
 		cancel()
 		synctest.Wait()
-		if _, err := slots.registerWorker(t.Context()); !errcode.Is(err, errcode.TooManySimultaneousQueries) {
+		if _, err := slots.RegisterWorker(t.Context()); !errcode.Is(err, errcode.TooManySimultaneousQueries) {
 			t.Errorf("error %v, expected a refusal", err)
 		}
 		finishLast()
-		finish, err := slots.registerWorker(t.Context())
+		finish, err := slots.RegisterWorker(t.Context())
 		require.NoError(t, err)
 		finish()
+	})
+}
+
+func TestLookupNeedsNoAdmission(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const scanCount = 2 * maxAdmittedScans
+		slots := New(1)
+		var scans sync.WaitGroup
+		t.Cleanup(scans.Wait)
+		for range scanCount {
+			scans.Go(func() {
+				if err := runTasks(t.Context(), slots, 1e6); !errors.Is(err, context.Canceled) {
+					t.Errorf("a long scan ended with error %v, expected %v", err, context.Canceled)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		start := time.Now()
+		if err := runTasks(t.Context(), slots, 1); err != nil || time.Since(start) > scanCount*taskDuration {
+			t.Errorf("the lookup ended after %v with error %v", time.Since(start), err)
+		}
 	})
 }
