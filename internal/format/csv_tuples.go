@@ -77,6 +77,10 @@ func (a *tupleAssembler) Read() (*Batch, error) {
 	if err != nil {
 		return nil, err
 	}
+	return a.assembleBatch(flat)
+}
+
+func (a *tupleAssembler) assembleBatch(flat *Batch) (*Batch, error) {
 	indexesByName := make(map[string]int, len(flat.Fields))
 	for index, field := range flat.Fields {
 		if a.nameCounts[field.Name] > 1 {

@@ -22,6 +22,7 @@ type numberExample struct {
 
 func (c *columnBuilder) recordNotation(notation textvalue.Notation, text []byte) {
 	if c.separators[notation] == nil && !c.isDropped {
+		c.batch.hasDecimalComma = c.batch.hasDecimalComma || notation == textvalue.NotationDecimalComma
 		c.separators[notation] = &numberExample{c.field.Name, textvalue.QuoteExcerpt(text), c.batch.precedingRowCount + c.batch.rowCount + 1}
 	}
 }

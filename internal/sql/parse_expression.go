@@ -106,7 +106,7 @@ func (p *parser) parseAliased(allowImplicit bool) Expression {
 func (p *parser) parseElement() Expression { return p.parseAliased(false) }
 
 func (p *parser) parseAlias(allowImplicit bool) string {
-	if p.accept("AS") || allowImplicit && p.token.isName() && !p.token.isIn(reservedWords) {
+	if p.accept("AS") || allowImplicit && p.token.isName() && !p.token.isIn(reservedWords) && !p.isAtComment() {
 		return p.parseName("an alias")
 	}
 	return ""

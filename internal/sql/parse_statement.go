@@ -40,6 +40,9 @@ func (p *parser) parseStatementBody() Statement {
 		p.expect("TABLE")
 		return &CheckTable{Table: p.parseTableName(), Partition: p.parseOptionalPartition()}
 	case p.accept("SYSTEM"):
+		if statement := p.parseSystemKafka(); statement != nil {
+			return statement
+		}
 		return p.parseSystem()
 	case p.accept("SHOW"):
 		return p.parseShow()

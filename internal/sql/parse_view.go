@@ -15,6 +15,9 @@ type CreateView struct {
 	Comment     string
 }
 
+// isAtComment reports whether the COMMENT clause that ends a view is next, which is no alias.
+func (p *parser) isAtComment() bool { return p.token.is("COMMENT") && p.peek().kind == tokenString }
+
 func (p *parser) parseCreateView() *CreateView {
 	statement := &CreateView{IfNotExists: p.accept("IF NOT EXISTS"), Name: p.parseTableName()}
 	p.refuse("CREATE MATERIALIZED VIEW with ", "UUID")

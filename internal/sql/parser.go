@@ -166,7 +166,10 @@ func (p *parser) failAt(offset int, code errcode.Code, format string, arguments 
 	const excerptBytes = 40
 	location := "at the end of the statement"
 	if offset < len(p.text) {
-		location = fmt.Sprintf("near %q", p.text[offset:min(offset+excerptBytes, len(p.text))])
+		end := min(offset+excerptBytes, len(p.text))
+		if location = fmt.Sprintf("near %q", p.text[offset:end]); secretPattern.MatchString(p.text[:end]) {
+			location = "near or after a secret"
+		}
 	}
 	before := p.text[:offset]
 	p.err = errcode.New(code, "%s: position %d (line %d, column %d), %s", fmt.Sprintf(format, arguments...),

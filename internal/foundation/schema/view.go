@@ -15,3 +15,12 @@ type View struct {
 	Query           string `json:"query"`
 	FunctionVersion int    `json:"function_version"`
 }
+
+// The engines of input tables.
+const (
+	NullEngine  = "Null"
+	KafkaEngine = "Kafka"
+)
+
+// IsInput reports whether the table stores nothing, and passes its rows to its materialized views.
+func (t *Table) IsInput() bool { return t.Engine == NullEngine || t.Engine == KafkaEngine }

@@ -109,6 +109,9 @@ func (e *Engine) Execute(ctx context.Context, session *Session, statement sql.St
 		queryID: session.QueryID, text: session.QueryText, user: session.User.Name, address: session.ClientAddress,
 		databaseName: session.Database, getStatistics: x.progress.GetStatistics,
 	}
+	if _, isQuery := statement.(*sql.Select); !isQuery {
+		x.process.text = sql.HideSecrets(x.process.text)
+	}
 	stopProgress := x.startProgress()
 	defer stopProgress()
 	err = e.runProcess(ctx, x.process, func(ctx context.Context) error { return x.execute(ctx, statement) })

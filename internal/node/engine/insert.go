@@ -25,7 +25,7 @@ func (e *Engine) BeginInsert(ctx context.Context, session *Session, statement *s
 func (e *Engine) BeginInsertWithCurrentColumns(ctx context.Context, session *Session, statement *sql.Insert) (*ingest.Insert, error) {
 	x, err := e.authorize(session, statement)
 	if err == nil {
-		_, err = x.resolveCurrentTable(ctx, statement.Table)
+		_, err = x.resolveCurrentColumns(ctx, statement.Table)
 	}
 	if err != nil {
 		return nil, err
@@ -53,6 +53,13 @@ func (x *execution) beginInsert(ctx context.Context, statement *sql.Insert) (ins
 		options.SourceQuery = fmt.Sprintf("%s %q", sql.FormatSelect(&source), x.session.Parameters)
 	}
 	err = x.retryWithNewerCatalog(ctx, func() (bool, error) {
+		switch input, err := x.findInput(ctx, statement.Table); {
+		case err != nil:
+			return false, err
+		case input != nil:
+			insert, err = input.BeginInsert(ctx, options)
+			return true, err
+		}
 		table, err := x.resolve(ctx, statement.Table)
 		if err != nil {
 			return false, err

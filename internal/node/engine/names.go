@@ -60,7 +60,7 @@ type tableResolver struct {
 
 func (r tableResolver) FindVirtualTable(database, name string) *query.VirtualTable {
 	if database != ddl.SystemDatabase {
-		return nil
+		return r.engine.findNullTable(sql.TableName{Database: database, Name: name})
 	}
 	return r.engine.systemTables[name]
 }

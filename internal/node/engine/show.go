@@ -112,7 +112,7 @@ func (x *execution) checkExistence(ctx context.Context, statement *sql.Exists) e
 
 func (x *execution) listDescribedColumns(ctx context.Context, source *sql.TableSource) ([]schema.Column, error) {
 	if source.Select == nil && source.Function == nil && x.qualify(source.Table).Database != ddl.SystemDatabase {
-		table, err := x.resolveCurrentTable(ctx, source.Table)
+		table, err := x.resolveCurrentColumns(ctx, source.Table)
 		if err != nil {
 			return nil, err
 		}

@@ -25,6 +25,9 @@ const (
 // Nothing is saved once the client connection of ctx has closed.
 func (i *Insert) Commit(ctx context.Context) (Result, error) {
 	defer i.Abort()
+	if i.options.Sink != nil {
+		return i.commitSink(ctx)
+	}
 	if i.deferredError != nil {
 		return i.settleInputError(ctx)
 	}

@@ -40,6 +40,8 @@ type Options struct {
 	IsUnordered bool
 	// SourceQuery is the query of INSERT ... SELECT with its parameters, or empty.
 	SourceQuery string
+	// Sink, if not nil, takes the rows in place of a shard.
+	Sink Sink
 	// ResolveAgain resolves the statement's table name in a confirmed catalog, after cause has suggested that it has changed.
 	ResolveAgain func(ctx context.Context, cause error) (*schema.Table, error)
 }
@@ -273,6 +275,9 @@ func (i *Insert) Abort() {
 		return
 	}
 	i.hasEnded, i.partitions = true, nil
+	if i.options.Sink != nil {
+		i.options.Sink.Abort()
+	}
 	if i.hasher != nil {
 		i.hasher.Release()
 	}

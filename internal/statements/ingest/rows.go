@@ -73,6 +73,9 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 	if err != nil {
 		return err
 	}
+	if i.options.Sink != nil {
+		return i.passToSink(block)
+	}
 	partitions, err := i.layout.SplitByPartitionWithResources(block, i.newResources(0))
 	if err != nil {
 		return err

@@ -1,4 +1,7 @@
-// Package view plans the query of a materialized view over the columns of its source.
+// Package view plans the query of a materialized view, and runs the views of input tables.
+//
+// A view of a Null or Kafka table is row-wise: it maps each row by itself. Its result is therefore the same for any division of
+// the rows into batches, and the insert that it writes can take the identity of its input.
 package view
 
 import (
@@ -10,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/sql/settings"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 )
@@ -56,7 +60,7 @@ func Analyze(ctx context.Context, view, source *schema.Table, memory *operator.M
 		}
 	}
 	expressionOptions := expr.Options{Database: view.Database, FunctionVersion: view.View.FunctionVersion}
-	h := &host{Environment: operator.NewEnvironment(ctx, 1, memory, expressionOptions), source: source}
+	h := &host{Environment: operator.NewEnvironment(ctx, 1, memory, expressionOptions), source: ddl.AddVirtualColumns(source)}
 	var statement *plan.Statement
 	err = operator.CatchPanic(func() (err error) {
 		statement, err = plan.Analyze(ctx, query, h, options)
@@ -67,7 +71,10 @@ func Analyze(ctx context.Context, view, source *schema.Table, memory *operator.M
 
 // Describe implements ddl.QueryDescriber.
 func Describe(view, source *schema.Table) ([]column.Field, error) {
-	statement, _, err := Analyze(context.Background(), view, source, operator.NewMemory(nil, "the query of the view", planningLimitBytes))
+	statement, environment, err := Analyze(context.Background(), view, source, operator.NewMemory(nil, "the query of the view", planningLimitBytes))
+	if err == nil && source.IsInput() {
+		err = checkRowWise(statement.Pipeline, environment, source)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -48,7 +48,7 @@ func defineTable(statement *sql.CreateTable, source *schema.Table) (*schema.Tabl
 	engine := cmp.Or(statement.Engine, sql.NewCall(schema.MergeTree))
 	if engine.Name != schema.MergeTree && engine.Name != schema.ReplicatedMergeTree {
 		return nil, errcode.New(errcode.NotImplemented,
-			"the table engine %.100s is not supported; use MergeTree, ReplicatedMergeTree or Distributed", engine.Name)
+			"the table engine %.100s is not supported; use MergeTree, ReplicatedMergeTree, Distributed, Null or Kafka", engine.Name)
 	}
 	if err := checkEngineArguments(engine.Name, engine.Arguments); err != nil {
 		return nil, err

@@ -72,6 +72,10 @@ func Plan(state *State, request Request) (Entry, error) {
 		err = p.truncate(statement)
 	case *sql.System:
 		err = p.setMerges(statement)
+	case *sql.SystemKafka:
+		err = p.controlKafkaTable(statement)
+	case *RecordKafkaTopic:
+		err = p.recordKafkaTopic(statement)
 	default:
 		err = errcode.New(errcode.LogicalError, "a statement of type %T does not change the catalog", statement)
 	}
@@ -185,13 +189,27 @@ func (p *planner) dropTable(table *Table) {
 func (p *planner) fenceTargets() {
 	for _, uuid := range p.change.DroppedTables {
 		target, err := p.state.Resolve(GetName(p.state.FindTableByUUID(uuid).Definition))
-		if err != nil || slices.Contains(p.change.DroppedTables, target.UUID) || slices.Contains(p.entry.Awaited, target.UUID) {
-			continue
+		if err == nil {
+			p.fenceTable(target.UUID)
 		}
-		table := p.editTable(target.UUID)
-		p.putTable(table)
-		table.Definition.FenceVersion = table.Definition.Version
 	}
+	p.fenceInputViews()
+}
+
+// fenceTable makes a stored table refuse the requests that were planned before the change. It returns the table that the change
+// stores, or nil if it drops the table.
+func (p *planner) fenceTable(uuid string) *Table {
+	if slices.Contains(p.change.DroppedTables, uuid) {
+		return nil
+	}
+	index := slices.IndexFunc(p.change.Tables, func(table *Table) bool { return table.Definition.UUID == uuid })
+	if index < 0 {
+		index = len(p.change.Tables)
+		p.putTable(p.editTable(uuid))
+	}
+	table := p.change.Tables[index]
+	table.Definition.FenceVersion = table.Definition.Version
+	return table
 }
 
 // checkNewName reports whether a CREATE statement has to create the qualified name.
@@ -224,12 +242,18 @@ func (p *planner) createTable(statement *sql.CreateTable) error {
 	var source *schema.Table
 	if statement.As != nil {
 		var err error
-		if source, err = p.state.Resolve(Qualify(*statement.As, p.Database)); err != nil {
+		if source, err = p.state.resolveColumns(Qualify(*statement.As, p.Database)); err != nil {
 			return err
 		}
 	}
 	if statement.Engine != nil && statement.Engine.Name == "Distributed" {
 		return p.createDistributedTable(name, statement, source)
+	}
+	if statement.Engine != nil && (&schema.Table{Engine: statement.Engine.Name}).IsInput() {
+		return p.createInputTable(name, statement, source)
+	}
+	if source != nil && statement.Engine == nil && source.IsInput() {
+		return errcode.New(errcode.NotImplemented, "CREATE TABLE AS a %s table needs an ENGINE", source.Engine)
 	}
 	if source != nil && statement.Engine == nil && GetName(source) != Qualify(*statement.As, p.Database) {
 		return errcode.New(errcode.NotImplemented, "CREATE TABLE AS a Distributed table needs an ENGINE; for an empty copy, write AS %s", GetName(source))
@@ -292,6 +316,9 @@ var partitionOperations = map[sql.AlterKind]manifest.Operation{
 
 func (p *planner) alterTable(statement *sql.AlterTable) error {
 	name := Qualify(statement.Table, p.Database)
+	if input := p.state.FindInputTable(name); input != nil {
+		return p.alterInputTable(input, statement.Commands)
+	}
 	stored, err := p.state.Resolve(name)
 	if err := cmp.Or(p.refuseViewChange("ALTER", name), err); err != nil {
 		return err

@@ -29,7 +29,7 @@ type Database struct {
 	Comment string `json:"comment,omitempty"`
 }
 
-// Table is a stored table, a Distributed table or a view.
+// Table is a stored table, a Distributed table, an input table or a view.
 type Table struct {
 	// Definition is the newest version. A Distributed table has only an identity, an Engine and a Comment,
 	// and the names and types of its declared columns until its target is created.
@@ -55,10 +55,16 @@ type Table struct {
 	DetachedRows map[int]*manifest.DetachedRows `json:"-"`
 	// PassedFenceVersion is a version whose fence all shards have passed, or 0. See window.IsFenceInWindow.
 	PassedFenceVersion uint64 `json:"passed_fence_version,omitempty"`
+	// KafkaPassword and IsStopped belong to a Kafka table, and KafkaTopics, by MakeKafkaTopicKey, to the target of its view.
+	KafkaPassword string                `json:"kafka_password,omitempty"`
+	IsStopped     bool                  `json:"is_stopped,omitempty"`
+	KafkaTopics   map[string]KafkaTopic `json:"kafka_topics,omitempty"`
 }
 
 // IsStored reports whether the table has rows of its own.
-func (t *Table) IsStored() bool { return t.Target == nil && t.Definition.View == nil }
+func (t *Table) IsStored() bool {
+	return t.Target == nil && t.Definition.View == nil && !t.Definition.IsInput()
+}
 
 // HasGroup reports whether the table stores rows in shard.
 func (t *Table) HasGroup(shard int) bool { return shard <= t.Definition.ShardCount }
@@ -201,6 +207,9 @@ func (s *State) Resolve(name sql.TableName) (*schema.Table, error) {
 	if table.IsStored() {
 		return table.Definition, nil
 	}
+	if table.Definition.IsInput() {
+		return nil, newInputTableError(table.Definition)
+	}
 	if table.Definition.View != nil {
 		return s.resolveView(table.Definition)
 	}
@@ -209,6 +218,14 @@ func (s *State) Resolve(name sql.TableName) (*schema.Table, error) {
 	}
 	return nil, errcode.New(errcode.UnknownTable, "Table %s, the target of the Distributed table %s, does not exist as a stored table",
 		table.Target, name)
+}
+
+// resolveColumns is Resolve for a statement that also accepts an input table.
+func (s *State) resolveColumns(name sql.TableName) (*schema.Table, error) {
+	if table := s.FindInputTable(name); table != nil {
+		return table.Definition, nil
+	}
+	return s.Resolve(name)
 }
 
 // Describe returns the definition that users see: for a Distributed table, its own with the columns of its target.

@@ -90,6 +90,9 @@ func (p *planner) createView(statement *sql.CreateView) error {
 	}
 	p.change.Tables = append(p.change.Tables, &Table{Definition: view})
 	p.describeEffect("CREATE MATERIALIZED VIEW %s", name)
+	if source.IsInput() {
+		return cmp.Or(p.defineInputView(view, statement, source, target), validateEncoding(view))
+	}
 	return cmp.Or(p.defineStoredSourceView(view, statement, source, target), validateEncoding(view))
 }
 
@@ -118,7 +121,7 @@ func (p *planner) qualifyViewQuery(query *sql.Select) (text string, source *sche
 	if table := p.state.FindTable(from.Table); table != nil && table.Definition.View != nil {
 		return "", nil, errcode.New(errcode.NotImplemented, "a materialized view that reads the view %s is not supported", from.Table)
 	}
-	source, err = p.state.Resolve(from.Table)
+	source, err = p.state.resolveColumns(from.Table)
 	return sql.FormatSelect(parsed.(*sql.Select)), source, err
 }
 

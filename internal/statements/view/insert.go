@@ -1,0 +1,179 @@
+package view
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/statements/catalog"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+	"lodestone.example/lodestone.git/internal/statements/ingest"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
+)
+
+// Services are what the views of an input table need to write their rows.
+type Services struct {
+	Catalog *catalog.Catalog
+	Ingest  *ingest.Service
+	Memory  *operator.Memory // Of the node's queries.
+}
+
+// Input is an input table and its views in one state of the catalog.
+type Input struct {
+	Services
+	Table *ddl.Table
+	Views []*schema.Table
+	state *ddl.State
+}
+
+// NewInput returns the input table of state with the given UUID.
+func (s Services) NewInput(state *ddl.State, uuid string) *Input {
+	return &Input{Services: s, Table: state.FindTableByUUID(uuid), Views: state.ListViewsFrom(uuid), state: state}
+}
+
+// IsCurrent reports whether state has the same table and the same views.
+func (i *Input) IsCurrent(state *ddl.State) bool {
+	definition, table := i.Table.Definition, state.FindTableByUUID(i.Table.Definition.UUID)
+	return table != nil && table.Definition.Version == definition.Version &&
+		slices.EqualFunc(i.Views, state.ListViewsFrom(definition.UUID), func(a, b *schema.Table) bool { return a.UUID == b.UUID })
+}
+
+// confirmCurrent returns a confirmed catalog in which the input is current, or a retryable error.
+func (i *Input) confirmCurrent(ctx context.Context, cause error) (*ddl.State, error) {
+	state, err := i.Catalog.ConfirmAfterError(ctx, cause)
+	if err == nil && !i.IsCurrent(state) {
+		return nil, errcode.New(errcode.TableIsReadOnly, "table %s or its views have changed; retry the insert", ddl.GetName(i.Table.Definition))
+	}
+	return state, err
+}
+
+// BeginViewInsert starts an insert of the output of transform into the target of view. It sets the columns of options.
+func (i *Input) BeginViewInsert(ctx context.Context, view *schema.Table, transform *Transform, options ingest.Options) (*ingest.Insert, error) {
+	options.Columns = transform.ListColumnNames()
+	options.ResolveAgain = func(ctx context.Context, cause error) (*schema.Table, error) {
+		state, err := i.confirmCurrent(ctx, cause)
+		if err != nil {
+			return nil, err
+		}
+		return state.FindTableByUUID(view.View.TargetUUID).Definition, nil
+	}
+	return i.Ingest.Begin(ctx, i.state.FindTableByUUID(view.View.TargetUUID).Definition, options)
+}
+
+// BeginInsert starts an insert into a Null table. Each view writes one insert, whose token derives from that of options and
+// the name of the view, and never from its values. Nothing is written before all views have processed all rows.
+func (i *Input) BeginInsert(ctx context.Context, options ingest.Options) (*ingest.Insert, error) {
+	definition := i.Table.Definition
+	if definition.Engine != schema.NullEngine {
+		return nil, errcode.New(errcode.NotImplemented, "an INSERT into the Kafka table %s is not supported; send messages to its topic", ddl.GetName(definition))
+	}
+	sink := &viewSink{ctx: ctx, input: i, hasIdentity: options.Token != "" || options.FallbackToken != ""}
+	for _, view := range i.Views {
+		if err := sink.addView(view, options); err != nil {
+			sink.Abort()
+			return nil, fmt.Errorf("view %s: %w", ddl.GetName(view), err)
+		}
+	}
+	insert, err := i.Ingest.Begin(ctx, definition, ingest.Options{
+		Sink: sink, Columns: options.Columns, Priority: options.Priority, User: options.User, AllowsMaterialized: options.AllowsMaterialized,
+		IsUnordered: options.IsUnordered, ResolveAgain: func(ctx context.Context, cause error) (*schema.Table, error) {
+			_, err := i.confirmCurrent(ctx, cause)
+			return definition, err
+		},
+	})
+	if err != nil {
+		sink.Abort()
+	}
+	return insert, err
+}
+
+// viewSink implements ingest.Sink.
+type viewSink struct {
+	ctx         context.Context
+	input       *Input
+	hasIdentity bool // A retry is recognized.
+	writers     []viewWriter
+	hasRows     bool
+}
+
+type viewWriter struct {
+	view      *schema.Table
+	transform *Transform
+	insert    *ingest.Insert
+}
+
+func (s *viewSink) addView(view *schema.Table, options ingest.Options) error {
+	transform, err := NewTransform(s.ctx, view, s.input.Table.Definition, s.input.Memory)
+	if err != nil {
+		return err
+	}
+	for _, token := range []*string{&options.Token, &options.FallbackToken} {
+		if *token != "" {
+			*token = fmt.Sprintf("view %s: %s", ddl.GetName(view), *token)
+		}
+	}
+	options.Deduplicate, options.AllowsMaterialized, options.IsUnordered, options.SourceQuery = false, false, true, ""
+	insert, err := s.input.BeginViewInsert(s.ctx, view, transform, options)
+	if err != nil {
+		transform.Release()
+		return err
+	}
+	s.writers = append(s.writers, viewWriter{view, transform, insert})
+	return nil
+}
+
+func (s *viewSink) Append(block *column.Block) error {
+	s.hasRows = true
+	columns := s.input.Table.Definition.Columns
+	for _, w := range s.writers {
+		input := &column.Block{RowCount: block.RowCount, Vectors: column.MapSlice(w.transform.InputFields, func(field column.Field) column.Vector {
+			return block.Vectors[slices.IndexFunc(columns, func(c schema.Column) bool { return c.Name == field.Name })]
+		})}
+		if err := w.transform.Apply(s.ctx, input, func(output *column.Block) error { return w.insert.AppendCopy(w.transform.OutputFields, output) }); err != nil {
+			return fmt.Errorf("view %s: %w", ddl.GetName(w.view), err)
+		}
+	}
+	return nil
+}
+
+func (s *viewSink) Commit(ctx context.Context) (ingest.Result, error) {
+	results := make([]ingest.Result, len(s.writers))
+	errs := wait.RunAll(len(s.writers)+1, len(s.writers), func(index int) (err error) {
+		results[index], err = s.writers[index].insert.Commit(ctx)
+		return err
+	})
+	savedIndex := slices.IndexFunc(results, func(result ingest.Result) bool { return result.RowCount > 0 && !result.Duplicate })
+	failedIndex := slices.IndexFunc(errs, func(err error) bool { return errcode.Is(err, errcode.UnknownStatusOfInsert) })
+	if failedIndex < 0 {
+		failedIndex = slices.IndexFunc(errs, func(err error) bool { return err != nil })
+	}
+	switch {
+	case failedIndex >= 0 && savedIndex >= 0: // Any other code would say that nothing was stored.
+		advice := "a retry with the same token completes the insert"
+		if !s.hasIdentity {
+			advice = "without an insert_deduplication_token, a retry stores the former again"
+		}
+		return ingest.Result{}, errcode.New(errcode.UnknownStatusOfInsert, "the view %s has saved its rows, but %s has failed; %s: %s",
+			ddl.GetName(s.writers[savedIndex].view), ddl.GetName(s.writers[failedIndex].view), advice, errs[failedIndex].Error())
+	case failedIndex >= 0:
+		return ingest.Result{}, fmt.Errorf("view %s: %w", ddl.GetName(s.writers[failedIndex].view), errs[failedIndex])
+	case savedIndex >= 0 || !s.hasRows:
+		return ingest.Result{}, nil
+	}
+	// No shard has checked the version of the catalog, which can lack a view that would store the rows.
+	_, err := s.input.confirmCurrent(ctx, errors.New("no view stores the rows of the insert"))
+	return ingest.Result{Duplicate: slices.ContainsFunc(results, func(result ingest.Result) bool { return result.Duplicate })}, err
+}
+
+func (s *viewSink) Abort() {
+	for _, w := range s.writers {
+		w.insert.Abort()
+		w.transform.Release()
+	}
+	s.writers = nil
+}

@@ -1,0 +1,68 @@
+package statements
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+)
+
+func TestViewsOfNullTableStoreEachInsertOnce(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Shards: 2})
+	node := cluster.Nodes[0]
+	runStatements(t, node, "CREATE TABLE messages (body String, origin String DEFAULT 'web') ENGINE = Null", "INSERT INTO messages (body) VALUES ('no view')",
+		"CREATE TABLE bids (id UInt8, floor Float64, origin String, at DateTime DEFAULT now()) ENGINE = ReplicatedMergeTree PARTITION BY origin ORDER BY id",
+		"CREATE MATERIALIZED VIEW bids_view TO bids AS SELECT JSONExtractUInt(body, 'id') AS id, floor, origin FROM messages "+
+			"ARRAY JOIN JSONExtract(body, 'floors', 'Array(Float64)') AS floor WHERE isValidJSON(body)",
+		"CREATE MATERIALIZED VIEW rejected ENGINE = MergeTree ORDER BY body AS SELECT body FROM messages WHERE NOT isValidJSON(body)")
+	const counts = "SELECT (SELECT count() FROM bids), (SELECT count() FROM rejected), (SELECT count() FROM messages)"
+	data := []byte("{\"id\": 1, \"floors\": [0.5, 1.25]}\n{\"id\": 2,\n")
+	for index, other := range cluster.Nodes {
+		if result := other.Insert(t, "messages (body)", "TSV", "first", data); result.Duplicate != (index > 0) {
+			t.Errorf("attempt %d: duplicate is %v", index, result.Duplicate)
+		}
+	}
+	expectResult(t, node, "SELECT id, floor, origin, at > '2020-01-01' FROM bids ORDER BY ALL", "1 0.5 web 1, 1 1.25 web 1")
+	expectResult(t, node, counts, "2 1 0")
+
+	// Equal results of different inserts are all stored, although the target deduplicates by content.
+	node.Insert(t, "messages (body)", "TSV", "second", data)
+	runStatements(t, node, `INSERT INTO messages (body) VALUES ('{"id": 1, "floors": [2], "n": 1}')`,
+		`INSERT INTO messages (body) SELECT '{"id": 1, "floors": [2], "n": 2}'`)
+	expectResult(t, node, counts, "6 2 0")
+
+	// A row that one view cannot store keeps every view from writing.
+	_, err := node.Execute(t, client.Request{Query: `INSERT INTO messages (body) VALUES ('bad'), ('{"id": 300, "floors": [1]}')`})
+	if err == nil || client.IsRetryable(err) || !strings.Contains(err.Error(), `view default.bids_view: row 1, column "id"`) {
+		t.Fatalf("error %v, expected a refusal that names the view and the column", err)
+	}
+	expectResult(t, node, counts, "6 2 0")
+	expectResult(t, node, "SELECT name, engine, as_select != '' FROM system.tables WHERE name IN ('messages', 'rejected') ORDER BY name",
+		"messages Null 0, rejected MaterializedView 1")
+	expectResult(t, node, "DESCRIBE messages", "body String     , origin String DEFAULT \\'web\\'   ")
+	runStatements(t, node, "DROP VIEW rejected", "DROP DATABASE IF EXISTS absent")
+	expectResult(t, node, "SHOW TABLES", "bids, bids_view, messages")
+}
+
+func TestNodeThatMissedViewLosesNoInsert(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{})
+	node, lagging := cluster.Nodes[0], cluster.Nodes[2]
+	runStatements(t, node, "CREATE TABLE input (id UInt8) ENGINE = Null")
+	lagging.WaitForResult(t, "EXISTS input", "1")
+	for id := range 2 { // The lagging node first knows no view, and then one.
+		if err := lagging.Pause(); err != nil {
+			t.Fatal(err)
+		}
+		node.MustExecuteWithRetries(t, client.Request{Query: fmt.Sprintf("CREATE MATERIALIZED VIEW IF NOT EXISTS v%d ORDER BY id AS SELECT id FROM input", id)})
+		if err := lagging.Resume(); err != nil {
+			t.Fatal(err)
+		}
+		lagging.Insert(t, "input", "CSV", fmt.Sprint(id), fmt.Append(nil, id))
+	}
+	expectResult(t, node, "SELECT (SELECT count() FROM v0), (SELECT count() FROM v1)", "2 1")
+}
