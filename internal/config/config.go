@@ -70,6 +70,8 @@ type Limits struct {
 	// FetchMiBPerSecond caps the download of parts that the node lacks. 0 means no cap.
 	FetchMiBPerSecond      int `toml:"fetch_mib_per_second"`
 	ShutdownTimeoutSeconds int `toml:"shutdown_timeout_seconds"`
+	// DisableDirectIO writes every part through the page cache. It is for a file system on which O_DIRECT is slow (journal/write-cache.md).
+	DisableDirectIO bool `toml:"disable_direct_io,omitempty"`
 }
 
 // Node is one storage node.

@@ -38,6 +38,7 @@ import (
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/view"
 	"lodestone.example/lodestone.git/internal/storage/part"
+	"lodestone.example/lodestone.git/internal/storage/writecache"
 )
 
 // handoverTimeout bounds the transfer of leadership, which cannot succeed when the whole shard stops.
@@ -191,11 +192,19 @@ func (n *node) assembleServices() error {
 	n.addCleanup(n.peerClient.Close)
 	shards := shard.NewClient(nodes, n.peerClient)
 
+	filesystem := vfs.Default
+	var writeCache *writecache.FS
+	if !cluster.Limits.DisableDirectIO {
+		if writeCache, err = writecache.New(filesystem, writecache.Options{CapacityBytes: budget.writeCacheBytes}); err != nil {
+			return err
+		}
+		filesystem = writeCache
+	}
 	// This takes the lock on the data directory, so it precedes everything else that writes there.
 	n.host, err = replica.Open(replica.Config{
-		Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory, FS: vfs.Default,
+		Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory, FS: filesystem, WriteCache: writeCache,
 		Etcd: etcd, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards,
-		PartCache:           part.NewCache(vfs.Default, part.CacheOptions{MaximumMemoryBytes: budget.partCacheBytes, MaximumOpenFiles: n.descriptors.openPartCount}),
+		PartCache:           part.NewCache(filesystem, part.CacheOptions{MaximumMemoryBytes: budget.partCacheBytes, MaximumOpenFiles: n.descriptors.openPartCount}),
 		JournalCacheBytes:   budget.journalCacheBytes,
 		MergeMemoryBytes:    budget.mergeBytes,
 		ManualRestore:       cluster.Restore == config.RestoreManual,

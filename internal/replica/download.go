@@ -13,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/replica/diskbudget"
 	"lodestone.example/lodestone.git/internal/replica/partstore"
+	"lodestone.example/lodestone.git/internal/storage/writecache"
 )
 
 // downloadCheckInterval is how often a suspended download is compared with the missing parts.
@@ -79,7 +80,7 @@ func (g *group) openDownload(header fileHeader) (*download, error) {
 		return nil, err
 	}
 	path := g.files.CreateTemporaryPath()
-	file, err := g.files.CreateFile(path, header.SizeBytes, reservation)
+	file, err := g.files.CreateFile(path, header.SizeBytes, writecache.Uncached, reservation)
 	if err != nil {
 		reservation.Release()
 		return nil, err

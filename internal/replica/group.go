@@ -100,7 +100,7 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 		return nil, err
 	}
 	if g.files, err = partstore.Open(partstore.Config{
-		FS: h.config.FS, Cache: h.config.PartCache, Logger: g.logger, Directory: h.getPath(tablesDirectory, tableUUID), OnFatalError: h.fail,
+		FS: h.config.FS, Cache: h.config.PartCache, WriteCache: h.config.WriteCache, Logger: g.logger, Directory: h.getPath(tablesDirectory, tableUUID), OnFatalError: h.fail,
 		FormatVersion: h.GetFormatVersion,
 	}, &disk); err != nil {
 		return nil, err

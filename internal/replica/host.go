@@ -39,6 +39,7 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/merge"
 	"lodestone.example/lodestone.git/internal/storage/part"
+	"lodestone.example/lodestone.git/internal/storage/writecache"
 )
 
 // TableLayout evaluates the expressions of a table.
@@ -59,6 +60,7 @@ type Config struct {
 	NodeName      string
 	DataDirectory string
 	FS            vfs.FS
+	WriteCache    *writecache.FS // Nil, or one that FS and PartCache use.
 	Etcd          *clientv3.Client
 	PeerClient    *peer.Client
 	PeerServer    *peer.Server

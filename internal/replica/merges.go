@@ -15,6 +15,7 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/storage/merge"
 	"lodestone.example/lodestone.git/internal/storage/part"
+	"lodestone.example/lodestone.git/internal/storage/writecache"
 )
 
 // Merges run in two lanes, so that a long one never keeps fresh parts waiting.
@@ -141,7 +142,11 @@ func (g *group) runMerge(ctx context.Context, job *inventory.Merge, class schedu
 	}
 	defer reservation.Release()
 	path := g.files.CreateTemporaryPath()
-	file, err := g.files.CreateFile(path, job.SizeBytes, reservation)
+	isBulkIngestActive, usage := g.host.budget.IsBulkIngestActive(), writecache.Uncached
+	if isBulkIngestActive {
+		usage = writecache.ReadLater
+	}
+	file, err := g.files.CreateFile(path, job.SizeBytes, usage, reservation)
 	if err != nil {
 		return err
 	}
@@ -149,7 +154,6 @@ func (g *group) runMerge(ctx context.Context, job *inventory.Merge, class schedu
 	options.Throttle = func(int) error { return worker.Acquire(ctx) }
 	// In a flood, merged parts would fill the page cache with columns that nobody reads. Without them, each segment
 	// reuses the pages of the previous one. journal/page-cache.md has the measurements.
-	isBulkIngestActive := g.host.budget.IsBulkIngestActive()
 	if options.ReadBack = file; isBulkIngestActive {
 		options.FinishSegment = func() error {
 			defer releasePages(file)
@@ -184,7 +188,7 @@ func (g *group) createScratchFile(sizeBytes uint64) (merge.ScratchFile, error) {
 		return merge.ScratchFile{}, err
 	}
 	path := g.files.CreateTemporaryPath()
-	output, err := g.files.CreateFile(path, sizeBytes, reservation)
+	output, err := g.files.CreateFile(path, sizeBytes, writecache.Uncached, reservation)
 	if err != nil {
 		reservation.Release()
 		return merge.ScratchFile{}, err

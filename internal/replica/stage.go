@@ -10,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/storage/writecache"
 )
 
 // listStagedFiles validates request, and returns its files.
@@ -50,6 +51,9 @@ func (g *group) handleStage(ctx context.Context, request *shard.StageRequest, st
 	defer reservation.Release()
 	g.host.budget.RecordInsert(sizeBytes)
 	r := &partstore.Receiver{Store: g.files, SyncSlots: g.host.stageSyncSlots}
+	if g.host.budget.IsBulkIngestActive() { // A direct write adds a wait for the disk, and pays only if the page cache would grow fast.
+		r.Usage = writecache.ReadSoon
+	}
 	err = g.files.Stage(request.Ticket, files, func() (err error) {
 		for index := 0; index < len(files) && err == nil; index++ {
 			err = r.Receive(stream, g.files.GetPartPath(files[index].FileName()), request.Parts[index], reservation)

@@ -12,6 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/diskbudget"
 	"lodestone.example/lodestone.git/internal/storage/part"
+	"lodestone.example/lodestone.git/internal/storage/writecache"
 )
 
 const (
@@ -28,6 +29,7 @@ var copyBuffers = sync.Pool{New: func() any { return new([copyBufferBytes]byte) 
 // Receiver writes the part files of one transfer, and verifies and syncs them.
 type Receiver struct {
 	Store *Store
+	Usage writecache.Usage
 	// SyncSlots has one element for each background sync.
 	SyncSlots chan struct{}
 	// Paths lists the received files.
@@ -42,7 +44,7 @@ type Receiver struct {
 // Receive copies one part from source to a new file at path.
 func (r *Receiver) Receive(source io.Reader, path string, expected manifest.NewPart, reservation *diskbudget.Reservation) error {
 	r.Paths = append(r.Paths, path)
-	file, err := r.Store.CreateFile(path, expected.SizeBytes, reservation)
+	file, err := r.Store.CreateFile(path, expected.SizeBytes, r.Usage, reservation)
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/diskbudget"
 	"lodestone.example/lodestone.git/internal/storage/part"
+	"lodestone.example/lodestone.git/internal/storage/writecache"
 )
 
 // The subdirectories of a Store. Staged and active parts share one, so that the rename from one to the other is atomic.
@@ -41,10 +42,11 @@ const ProbeFile = "write-probe"
 
 // Config configures a Store.
 type Config struct {
-	FS        vfs.FS
-	Cache     *part.Cache
-	Logger    *slog.Logger
-	Directory string
+	FS         vfs.FS
+	Cache      *part.Cache
+	WriteCache *writecache.FS // Nil, or one that FS and Cache use.
+	Logger     *slog.Logger
+	Directory  string
 	// OnFatalError must stop the process. It reports a failed sync of the parts directory.
 	OnFatalError  func(error)
 	FormatVersion clusterformat.Source
@@ -200,12 +202,13 @@ func (s *Store) SelectExisting(files []inventory.File) []inventory.File {
 }
 
 // CreateFile returns a new file for about sizeBytes, whose writes consume reservation.
-func (s *Store) CreateFile(path string, sizeBytes uint64, reservation *diskbudget.Reservation) (vfs.File, error) {
+func (s *Store) CreateFile(path string, sizeBytes uint64, usage writecache.Usage, reservation *diskbudget.Reservation) (vfs.File, error) {
 	file, err := s.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	if sizeBytes > writebackBytes {
+	file, isCached := s.WriteCache.WrapFile(file, path, sizeBytes, usage)
+	if !isCached && sizeBytes > writebackBytes {
 		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes, NoSyncOnClose: true})
 	}
 	return reservation.WrapFile(file), nil
