@@ -113,6 +113,8 @@ func (f *drillFlags) buildOptions(command *cobra.Command) (drill.Options, error)
 func registerTableFlags(set *pflag.FlagSet, options *drill.Options) {
 	set.StringVar(&options.Table, "table", options.Table, "name of the table in the database ads")
 	set.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the generated rows, the same in all phases; a local drill picks a random one")
+	set.Float64Var(&options.LateFraction, "late-fraction", options.LateFraction, "share of the live and backlog rows that are late; the table then has hourly partitions")
+	set.IntVar(&options.LateHours, "late-hours", options.LateHours, "number of past hours into which the late rows fall")
 	set.DurationVar(&options.Timeout, "timeout", options.Timeout, "limit on the retries of a statement and on each wait")
 }
 
@@ -134,6 +136,7 @@ func registerLoadFlags(set *pflag.FlagSet, options *drill.Options) {
 	set.IntVar(&options.BacklogBatchRows, "batch-rows", options.BacklogBatchRows, "rows in an insert of the backlog")
 	set.IntVar(&options.BacklogPriority, "backlog-priority", options.BacklogPriority, "the setting priority of the backlog's inserts; 0 sends none")
 	set.IntVar(&options.Connections, "connections", options.Connections, "connections that drain each shard's backlog")
+	set.BoolVar(&options.HasZipfLoaders, "zipf-loaders", options.HasZipfLoaders, "give the nth connection a share of the backlog that is proportional to 1/n")
 	set.IntVar(&options.PreparedMiB, "prepare-mib", options.PreparedMiB, "memory for backlog inserts that are encoded before the load starts; 69 MiB per million rows")
 	set.Float64Var(&options.RetryFraction, "retry-fraction", options.RetryFraction, "repeats of saved inserts, as a fraction of the backlog's inserts")
 	set.DurationVar(&options.SteadyDuration, "steady", options.SteadyDuration, "duration of the live load on the healthy cluster")

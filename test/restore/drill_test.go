@@ -139,7 +139,7 @@ func checkFullReport(t *testing.T, report *drill.Report, shardCount int) {
 	}
 	for _, shard := range report.Shards {
 		if shard.PartsBefore != 100 || shard.DrainedRows < 40_000 || shard.RepeatedInserts != 2 || shard.CPUSeconds == 0 ||
-			shard.RegistryTransactions == 0 || report.Options.ManualRestore && shard.RefusingReplicas != 3 ||
+			(shard.LateParts >= 200) != (report.Options.LateFraction > 0) || shard.RegistryTransactions == 0 || report.Options.ManualRestore && shard.RefusingReplicas != 3 ||
 			report.Options.Fault == "" && shard.UnmarkedRepeats > 0 && shard.MinUnmarkedSeconds < forwardHedgeDelay.Seconds() {
 			t.Errorf("implausible result: %+v", shard)
 		}
@@ -153,6 +153,7 @@ func TestLocalDrillPasses(t *testing.T) {
 	t.Parallel()
 	for name, flags := range map[string][]string{
 		"manual rollback": {"--loss=rollback", "--coordinators=1"},
+		"late rows":       {"--restore=auto", "--coordinators=1", "--late-fraction=0.05", "--late-hours=200", "--zipf-loaders"},
 		"cold start":      {"--loss=cold-start", "--restore=auto", "--coordinators=1"},
 		"lost zone":       {"--restore=auto", "--coordinators=3", "--fault=kill-zone", "--fault-duration=200ms"},
 		"automatic wipe":  {"--restore=auto", "--coordinators=1", "--fault=kill-leader", "--fault-duration=200ms"},

@@ -16,12 +16,12 @@ type backlogBatch struct {
 	body []byte // Nil unless it was encoded in advance.
 }
 
-// planBacklog records the batches of the backlog in event time order, all in the partition of the live rows.
+// planBacklog records the batches of the backlog in event time order, in the partition of the live rows unless they are late.
 func (s *shardLoad) planBacklog() error {
 	options := s.load.options
 	startTime := s.load.startTime.Add(-backlogDuration)
-	if today := getDay(s.load.startTime, 0); startTime.Before(today) {
-		startTime = today
+	if partitionStart := options.getPartitionStart(s.load.startTime); startTime.Before(partitionStart) {
+		startTime = partitionStart
 	}
 	s.backlog = make([]backlogBatch, countBatches(options.BacklogRows, options.BacklogBatchRows))
 	duration := backlogDuration / time.Duration(max(len(s.backlog), 1))
@@ -29,7 +29,7 @@ func (s *shardLoad) planBacklog() error {
 		batch, err := s.writer.addBatch(insertion{
 			rowCount:  min(options.BacklogBatchRows, options.BacklogRows-index*options.BacklogBatchRows),
 			startTime: startTime.Add(time.Duration(index) * duration), duration: duration,
-			allowsAnyShard: options.allowsAnyShard(),
+			allowsAnyShard: options.allowsAnyShard(), lateFraction: options.LateFraction,
 		})
 		if err != nil {
 			return err

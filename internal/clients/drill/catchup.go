@@ -15,7 +15,7 @@ type baseline struct {
 
 // listRecentDays returns the partitions that are written while a replica is down.
 func (l *load) listRecentDays() []time.Time {
-	return []time.Time{getDay(l.startTime, 0), getDay(l.startTime, lagDayAge)}
+	return []time.Time{l.options.getPartitionStart(l.startTime), getDay(l.startTime, lagDayAge)}
 }
 
 func (s *shardLoad) readBaseline(ctx context.Context, index int) error {

@@ -15,7 +15,7 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/workload"
 )
 
-// maxCurrentParts is the most active parts that the backlog's partition can have for a shard to be current.
+// maxCurrentParts is the most active parts that a partition of the backlog can have for a shard to be current.
 const maxCurrentParts = 300
 
 // runRecovery starts the clock, restores the registry and drains the backlog until every shard is current.
@@ -213,7 +213,9 @@ func (s *shardLoad) waitForResume(ctx context.Context) error {
 func (s *shardLoad) drainBacklog(ctx context.Context) error {
 	options := s.load.options
 	runConnections := runClosedLoop
-	if options.allowsAnyShard() {
+	if options.HasZipfLoaders {
+		runConnections = runZipfShares
+	} else if options.allowsAnyShard() {
 		runConnections = runFixedShares
 	}
 	var repeatCount atomic.Int64
@@ -260,11 +262,16 @@ func (s *shardLoad) waitUntilCurrent(ctx context.Context) error {
 			return err
 		}
 		return waitUntil(ctx, options.Timeout, func() (bool, error) {
-			summary, err := node.summarizeParts(ctx, options, getDay(s.load.startTime, 0), 0)
+			summary, err := node.summarizeParts(ctx, options, options.getPartitionStart(s.load.startTime), 0)
+			var latePartCount, largestLateCount int64
+			if err == nil && summary.partCount <= maxCurrentParts && options.hasLateRows() {
+				latePartCount, largestLateCount, err = node.countLateParts(ctx, options, s.load.startTime)
+			}
 			if node == s.Nodes[0] {
+				s.result.LateParts = latePartCount
 				s.result.StoredParts, s.result.StoredRows, s.result.StoredBytes = summary.partCount, summary.rowCount, summary.sizeBytes
 			}
-			if err != nil || summary.partCount <= maxCurrentParts {
+			if err != nil || max(summary.partCount, largestLateCount) <= maxCurrentParts {
 				return true, err
 			}
 			// Listing 30,000 parts costs the node CPU time that its merges need.

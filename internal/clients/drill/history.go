@@ -16,7 +16,7 @@ func (l *load) prepareLoss(ctx context.Context) error {
 	if l.options.Loss == LossNone {
 		return nil
 	}
-	if err := l.runDDL(ctx, buildMergeControl("STOP", l.options.getTable(), getDay(l.startTime, lagDayAge))); err != nil {
+	if err := l.runDDL(ctx, l.options.buildMergeControl("STOP", getDay(l.startTime, lagDayAge))); err != nil {
 		return err
 	}
 	err := l.runOnShards(ctx, func(s *shardLoad, ctx context.Context) error {
@@ -58,9 +58,9 @@ func (l *load) degrade(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l.reporter.addEvent(EventStep, "dropping partition %s and adding column %s", formatPartitionID(droppedDay), l.addedColumn)
+	l.reporter.addEvent(EventStep, "dropping partition %s and adding column %s", l.options.formatPartitionID(droppedDay), l.addedColumn)
 	err = l.runDDL(ctx,
-		fmt.Sprintf("ALTER TABLE %s ON CLUSTER '{cluster}' DROP PARTITION %s", table, formatPartitionID(droppedDay)),
+		fmt.Sprintf("ALTER TABLE %s ON CLUSTER '{cluster}' DROP PARTITION %s", table, l.options.formatPartitionID(droppedDay)),
 		fmt.Sprintf("ALTER TABLE %s ADD COLUMN IF NOT EXISTS %s UInt32 DEFAULT 0", table, l.addedColumn))
 	if err != nil {
 		return err

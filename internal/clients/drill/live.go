@@ -64,7 +64,7 @@ func (s *shardLoad) insertLive(ctx context.Context, index int, scheduledTime tim
 	err := s.writer.insert(ctx, insertion{
 		rowCount: s.load.options.LiveBatchRows, startTime: scheduledTime.Add(-time.Second), duration: time.Second,
 		nodeIndex: index, acceptsRefusal: func() bool { return s.getStage() == stageOutage },
-		allowsAnyShard: s.load.options.allowsAnyShard(),
+		allowsAnyShard: s.load.options.allowsAnyShard(), lateFraction: s.load.options.LateFraction,
 	})
 	if err == nil && firstStage == stageDrain {
 		s.load.reporter.addLatency(drainInsertLatency, scheduledTime)

@@ -57,12 +57,12 @@ func (l *load) damageDuringMerge(ctx context.Context) error {
 	// Another generator or the operator can already have damaged the registry, and then DDL waits for the restore.
 	ddlContext, cancel := context.WithTimeout(ctx, mergeWaitTimeout)
 	defer cancel()
-	if err := l.runDDL(ddlContext, buildMergeControl("START", options.getTable(), lagDay)); err != nil {
+	if err := l.runDDL(ddlContext, options.buildMergeControl("START", lagDay)); err != nil {
 		l.reporter.addEvent(EventStep, "warning: the merge of the lag rows may not have started: %v", err)
 	}
 	go func() {
 		// The merge policy could wait for more parts. The damage interrupts this statement, so it can fail.
-		_ = l.runDDL(ddlContext, fmt.Sprintf("OPTIMIZE TABLE %s PARTITION %s", options.getTable(), formatPartitionID(lagDay)))
+		_ = l.runDDL(ddlContext, fmt.Sprintf("OPTIMIZE TABLE %s PARTITION %s", options.getTable(), options.formatPartitionID(lagDay)))
 	}()
 	err := l.runOnShards(ctx, func(s *shardLoad, ctx context.Context) error {
 		if options.Loss != LossExternal {
@@ -102,7 +102,7 @@ func (l *load) damageDuringMerge(ctx context.Context) error {
 // waitForMerge returns as soon as a replica is merging the lag rows, or after mergeWaitTimeout.
 func (s *shardLoad) waitForMerge(ctx context.Context) {
 	statement := fmt.Sprintf("SELECT count() %s AND partition_id = '%s'", selectTable("merges", s.load.options),
-		formatPartitionID(getDay(s.load.startTime, lagDayAge)))
+		s.load.options.formatPartitionID(getDay(s.load.startTime, lagDayAge)))
 	ctx, cancel := context.WithTimeout(ctx, mergeWaitTimeout)
 	defer cancel()
 	for index := 0; s.load.options.LagRows > 0 && !s.result.MidMerge && ctx.Err() == nil; index++ {

@@ -86,6 +86,12 @@ type Options struct {
 	Connections      int     `json:"connections"`
 	BacklogPriority  int     `json:"backlog_priority"`
 	RetryFraction    float64 `json:"retry_fraction"` // Repeats of saved inserts, relative to the backlog's inserts.
+	// HasZipfLoaders gives the nth connection a share of the backlog that is proportional to 1/n.
+	HasZipfLoaders bool `json:"zipf_loaders,omitempty"`
+	// LateFraction of the live and backlog rows fall into LateHours past hours. If it is not 0, the table has hourly partitions,
+	// so all phases must agree on that.
+	LateFraction float64 `json:"late_fraction,omitempty"`
+	LateHours    int     `json:"late_hours,omitempty"`
 	// PreparedMiB of the backlog's bodies, for all of the generator's shards, are encoded before the load starts.
 	// That saves about 0.5 CPU-seconds per million rows in the drain. It is 0 by default because it takes
 	// 72 MB per million rows; set it if the generator limits the drain. See journal/load-generator.md.
@@ -118,7 +124,7 @@ func DefaultOptions() Options {
 		Table: "events", Seed: 1, FirstShard: 1, LastShard: 1, Routing: RoutingBalanced,
 		SeedParts: 2400, SeedPartRows: 100,
 		LiveRowsPerSecond: 10_000, LiveBatchRows: 1000, QueriesPerSecond: 2,
-		LagRows: 300_000, BacklogRows: 2_000_000, BacklogBatchRows: 10_000, Connections: 8, RetryFraction: 0.05,
+		LagRows: 300_000, BacklogRows: 2_000_000, BacklogBatchRows: 10_000, Connections: 8, RetryFraction: 0.05, LateHours: 2160,
 		Loss: LossWipe, ManualRestore: true, FaultDuration: 3 * time.Second,
 		SteadyDuration: 2 * time.Second, DegradedDuration: time.Second, OutageDuration: time.Second,
 		AttemptTimeout: 15 * time.Second, Timeout: 3 * time.Minute,
@@ -147,6 +153,8 @@ func (o Options) validate(shardCount int, controlsProcesses bool) error {
 		return fmt.Errorf("an insert must not have more than %d rows", workload.MaxBatchRows)
 	case min(o.SeedParts, o.LiveRowsPerSecond, o.LagRows, o.BacklogRows) < 0 || min(o.QueriesPerSecond, o.RetryFraction) < 0:
 		return errors.New("counts, rates and the retry fraction must not be negative")
+	case !(o.LateFraction >= 0 && o.LateFraction <= 1) || o.hasLateRows() && (o.LateHours < 1 || o.LateHours > maxLateHours):
+		return fmt.Errorf("late fraction %v must be from 0 to 1, and late hours %d from 1 to %d", o.LateFraction, o.LateHours, maxLateHours)
 	case !slices.Contains([]Loss{LossWipe, LossRollback, LossErase, LossColdStart, LossExternal, LossNone}, o.Loss):
 		return fmt.Errorf("loss %q is not wipe, rollback, erase, cold-start, external or none", o.Loss)
 	case !controlsProcesses && (o.Loss == LossRollback || o.Loss == LossErase || o.Loss == LossColdStart || o.Fault != ""):

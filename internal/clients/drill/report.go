@@ -116,7 +116,8 @@ type ShardResult struct {
 	StoredRows      int64 `json:"stored_rows"`
 	StoredBytes     int64 `json:"stored_bytes"`
 	StoredParts     int64 `json:"stored_parts"`
-	PeakMemoryBytes int64 `json:"peak_memory_bytes"` // The largest resident set of a node, sampled each second.
+	LateParts       int64 `json:"late_parts,omitempty"` // In all partitions of the late rows, on that replica.
+	PeakMemoryBytes int64 `json:"peak_memory_bytes"`    // The largest resident set of a node, sampled each second.
 }
 
 // CoordinatorResult holds the measurements of the etcd ensemble from the start of the clock.

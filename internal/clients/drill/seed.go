@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"time"
-
-	"lodestone.example/lodestone.git/internal/clients/workload"
 )
 
 // The drill's partitions, in days before today. All are within the table's TTL of 90 days.
@@ -21,10 +19,8 @@ func getDay(now time.Time, age int) time.Time {
 	return now.UTC().Truncate(dayDuration).AddDate(0, 0, -age)
 }
 
-func formatPartitionID(day time.Time) string { return day.UTC().Format("20060102") }
-
-func buildMergeControl(verb, table string, day time.Time) string {
-	return fmt.Sprintf("SYSTEM %s MERGES %s PARTITION %s", verb, table, formatPartitionID(day))
+func (o Options) buildMergeControl(verb string, day time.Time) string {
+	return fmt.Sprintf("SYSTEM %s MERGES %s PARTITION %s", verb, o.getTable(), o.formatPartitionID(day))
 }
 
 // SetUp creates the tables, and stops merges in the partitions of the seed: its small parts stand in for
@@ -33,9 +29,9 @@ func SetUp(ctx context.Context, target *Target, options Options) error {
 	if err := target.validate(options); err != nil {
 		return err
 	}
-	statements := workload.ListSchemaStatements(options.Table)
+	statements := options.listSchemaStatements()
 	for age := 1; age <= seedDayCount && options.SeedParts > 0; age++ {
-		statements = append(statements, buildMergeControl("STOP", options.getTable(), getDay(time.Now(), age)))
+		statements = append(statements, options.buildMergeControl("STOP", getDay(time.Now(), age)))
 	}
 	for _, statement := range statements {
 		if _, err := target.Shards[0].query(ctx, options.Timeout, statement); err != nil {
@@ -93,7 +89,7 @@ func seedShard(ctx context.Context, writer *writer, progress func(int64)) error 
 			dayCount := min(seedDayCount, missingCount-index*seedDayCount)
 			err := writer.insert(ctx, insertion{
 				rowCount: dayCount * options.SeedPartRows, nodeIndex: worker,
-				startTime: getDay(now, dayCount), duration: time.Duration(dayCount) * dayDuration,
+				startTime: getDay(now, dayCount), duration: time.Duration(dayCount) * dayDuration, hasDayStarts: options.hasLateRows(),
 			})
 			if round == 0 {
 				progress(int64(dayCount))

@@ -149,7 +149,7 @@ func (n *Node) summarizeParts(ctx context.Context, options Options, day time.Tim
 	var summary partSummary
 	statement := strings.Join([]string{
 		"SELECT count(), sum(rows), sum(bytes_on_disk), max(max_block_number)", selectTable("parts", options),
-		fmt.Sprintf("AND active AND partition_id = '%s'", formatPartitionID(day)),
+		fmt.Sprintf("AND active AND partition_id = '%s'", options.formatPartitionID(day)),
 	}, " ")
 	if afterBlock > 0 {
 		statement += fmt.Sprintf(" AND min_block_number > %d", afterBlock)

@@ -46,6 +46,9 @@ type insertion struct {
 	rowCount  int
 	startTime time.Time
 	duration  time.Duration
+	// hasDayStarts and lateFraction are those of workload.Batch.
+	hasDayStarts bool
+	lateFraction float64
 	// allowsAnyShard omits insert_shard_id, and leaves the choice of the node to Options.Routing.
 	allowsAnyShard bool
 	// nodeIndex selects the first replica to try, modulo the replica count. RoutingBalanced ignores it.
@@ -213,6 +216,10 @@ func (w *writer) addBatch(insertion insertion) (workload.Batch, error) {
 	batch := workload.Batch{
 		Number:   buildBatchNumber(w.shard.Number, w.run, uint64(len(w.batches))),
 		RowCount: insertion.rowCount, StartTime: insertion.startTime.UTC(), Duration: insertion.duration,
+		HasDayStarts: insertion.hasDayStarts, LateFraction: insertion.lateFraction,
+	}
+	if batch.LateFraction > 0 {
+		batch.LateHours = w.reporter.options.LateHours
 	}
 	w.batches = append(w.batches, RecordedBatch{Batch: batch, Shard: w.getNamedShard(insertion), Outcome: Unknown})
 	return batch, nil

@@ -38,7 +38,6 @@ func invertOdd(value uint64) uint64 {
 // ComputeChecksum returns what the query of BuildChecksumQuery returns for block, which has EventFields.
 // It shares no code with the query engine, so it is an independent check of it.
 func ComputeChecksum(block *column.Block) Checksum {
-	const secondsPerDay = 24 * 60 * 60
 	hashes := make([]uint64, block.RowCount)
 	for row, seconds := range block.Vectors[EventTime].(*column.Fixed[uint32]).Values {
 		hashes[row] = hashInteger(uint64(seconds / secondsPerDay))

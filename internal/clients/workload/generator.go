@@ -20,6 +20,11 @@ const (
 	// LargestCampaign is the most frequent campaign_id. A campaign_id is 100 * advertiser_id plus one digit.
 	LargestCampaign = 701
 
+	// LateHoursPerDay is the number of hours of a day that can have late rows: all except the first.
+	LateHoursPerDay = 23
+
+	secondsPerHour = 60 * 60
+	secondsPerDay  = 24 * secondsPerHour
 	rowIndexBits   = 24
 	campaignCount  = 20_000
 	publisherCount = 50_000
@@ -53,6 +58,11 @@ type Batch struct {
 	// The event times rise evenly through [StartTime, StartTime+Duration).
 	StartTime time.Time     `json:"start_time"`
 	Duration  time.Duration `json:"duration"`
+	// HasDayStarts moves each of those times to the start of its UTC day.
+	HasDayStarts bool `json:"has_day_starts,omitempty"`
+	// LateFraction of the rows, at random, instead have a time in one of LateHours hours before the day of StartTime.
+	LateFraction float64 `json:"late_fraction,omitempty"`
+	LateHours    int     `json:"late_hours,omitempty"`
 }
 
 // Generator generates batches of ads.events. It is not safe for concurrent use.
@@ -85,6 +95,7 @@ func (g *Generator) Generate(batch Batch) *column.Block {
 	g.fillUsers(random(source.next()))
 	g.fillMeasurements(random(source.next()))
 	g.fillPages(random(source.next()))
+	g.moveTimes(batch, random(source.next()))
 	return g.block
 }
 
@@ -112,6 +123,23 @@ func (g *Generator) fillTimes(batch Batch) {
 	for row := range times {
 		times[row] = uint32(current >> 32)
 		current += step
+	}
+}
+
+// moveTimes applies HasDayStarts and LateFraction.
+func (g *Generator) moveTimes(batch Batch, source random) {
+	if !batch.HasDayStarts && batch.LateFraction == 0 {
+		return
+	}
+	times := resizeValues[uint32](g.block, EventTime)
+	today, lateThreshold := uint32(batch.StartTime.Unix()/secondsPerDay), uint64(batch.LateFraction*(1<<32))
+	for row := range times {
+		if value := source.next(); value>>32 < lateThreshold {
+			hour := scaleUniform(uint32(value), uint32(batch.LateHours))
+			times[row] = (today-hour/LateHoursPerDay)*secondsPerDay - (1+hour%LateHoursPerDay)*secondsPerHour + uint32(value)%secondsPerHour
+		} else if batch.HasDayStarts {
+			times[row] -= times[row] % secondsPerDay
+		}
 	}
 }
 

@@ -44,14 +44,24 @@ const EventColumns = `(
 // EventKeys declares the partition key and the sort key of an events table.
 const EventKeys = "PARTITION BY toYYYYMMDD(event_time) ORDER BY (advertiser_id, campaign_id, event_time)"
 
-// BuildCreateEvents returns the statement that creates the events table ads.<name>. Rows expire after 90 days.
-func BuildCreateEvents(name string) string {
+// EventTTLDays is the age at which the rows of BuildCreateEvents expire.
+const EventTTLDays = 90
+
+// BuildCreateEvents returns the statement that creates the events table ads.<name>.
+func BuildCreateEvents(name string) string { return buildCreateEvents(name, EventKeys, EventTTLDays) }
+
+// BuildCreateHourlyEvents is BuildCreateEvents with a partition for each hour.
+func BuildCreateHourlyEvents(name string, ttlDays int) string {
+	return buildCreateEvents(name, strings.Replace(EventKeys, "toYYYYMMDD", "toStartOfHour", 1), ttlDays)
+}
+
+func buildCreateEvents(name, keys string, ttlDays int) string {
 	return fmt.Sprintf(`CREATE TABLE IF NOT EXISTS ads.%[1]s ON CLUSTER '{cluster}'
 %[2]s
 ENGINE = ReplicatedMergeTree('/clickhouse/tables/{shard}/ads/%[1]s', '{replica}')
 %[3]s
-TTL event_time + INTERVAL 90 DAY
-SETTINGS index_granularity = 8192, ttl_only_drop_parts = 1`, name, EventColumns, EventKeys)
+TTL event_time + INTERVAL %[4]d DAY
+SETTINGS index_granularity = 8192, ttl_only_drop_parts = 1`, name, EventColumns, keys, ttlDays)
 }
 
 // BuildCreateDistributed returns the statement that creates ads.<name>_all as another name of ads.<name>.
