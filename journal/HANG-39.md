@@ -1,4 +1,4 @@
-# HANG-39: a slow leader without a link to one follower does not hand over (open)
+# HANG-39: a slow leader without a link to one follower does not hand over
 
 **Found by** an independent test of the fix of [HANG-33](HANG-33.md). With 4 s for each fsync of the leader, inserts took 16 s throughout a run of 70 s. `status` named neither the disk nor the link.
 
@@ -15,6 +15,8 @@ on disks that run one sync at a time:
 | 8, 0, 0, with both followers cut off from etcd | The same |
 
 So the rule turned slow inserts into an outage, and was not kept. The leader knows nothing of the disk behind the cut link, and slow disks complete no election ([HANG-42](HANG-42.md)).
-A campaign timeout of up to 32 s ended one of those 12 outages. A fix needs HANG-42 fixed first.
+A campaign timeout of up to 32 s ended one of those 12 outages. 
 
-**Test.** `TestExpectedFailureSlowLeaderWithOneLinkStays`.
+**Fix.** [The rule for slow leaders](slow-leader.md), after HANG-42. All cases of the table now save inserts.
+
+**Tests.** The scenarios `slow-leader-with-one-link` and `slow-disks-with-one-link`.

@@ -1,4 +1,4 @@
-# OTHER-45: `status` was `HEALTHY` with a cut link between two followers (partly open)
+# OTHER-45: `status` was `HEALTHY` with a cut link between two followers
 
 **Found by** an independent test of the operator's procedures. `status --wait` exited with 0, so a rolling restart continued. The stop of the leader then failed the shard's inserts and reads.
 
@@ -11,8 +11,8 @@ unlinked nodes does not serve, because a busy machine exceeds its timeout of 400
 
 **Regression.** An independent test renamed a replica in the cluster files of one shard. `status` on another shard panicked, because that name had no report. Such a name is now skipped.
 
-**Still open.** The same test dropped the connections from one follower to the other. After 20 s `status --wait` exited with 0, and the stop of the leader failed inserts with code 242.
-The rule needs both sides to name each other. No fix was attempted.
+**One direction.** The same test dropped the connections from one follower to the other. After 20 s `status --wait` exited with 0, and the stop of the leader failed inserts with code 242.
+The rule needs both sides to name each other. A node now also names a peer whose heartbeats have not listed it for 10 s, so a failure in one direction shows at both ends.
 
 **Tests.** `TestFailedLinkBetweenFollowersIsDegraded` and `TestLinkFailsOnlyAfterTimeout`.
-`TestFailedLinkToUnknownReplicaIsIgnored` covers the regression. `TestExpectedFailureOneWayLinkIsHealthy` shows the open part.
+`TestFailedLinkToUnknownReplicaIsIgnored` covers the regression. `TestLinkIsReplacedIfReachablePeerReceivesNothing` covers one direction.

@@ -131,7 +131,7 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 
 func (h *Host) readClock() replication.Clock {
 	now := time.Now()
-	return replication.Clock{Elapsed: now.Sub(h.startedAt), Wall: now}
+	return replication.Clock{Elapsed: now.Sub(h.startedAt), Wall: now, SchedulingDelay: time.Duration(h.schedulingDelay.Load())}
 }
 
 func (g *group) stop() {

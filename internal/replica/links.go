@@ -279,11 +279,12 @@ func (h *Host) HasLinkTo(nodeName string) bool {
 	return isKnown && node.Shard == h.node.Shard && h.links.getProcesses()[node.Replica] != 0
 }
 
-// HasLinkFailed reports whether replica, which is another one of this node's shard, has sent no heartbeat for linkFailureTimeout.
+// HasLinkFailed reports whether replica, which is another one of this node's shard, has sent no heartbeat for linkFailureTimeout,
+// or received none. A failure in one direction therefore shows at both ends.
 func (h *Host) HasLinkFailed(replica int) bool { return h.links.hasFailed(replica, time.Now()) }
 
 func (l *links) hasFailed(replica int, now time.Time) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return min(now.Sub(l.startedAt), now.Sub(l.peers[replica].lastHeartbeatAt)) > linkFailureTimeout
+	return min(now.Sub(l.startedAt), now.Sub(l.peers[replica].deliveredAt)) > linkFailureTimeout
 }

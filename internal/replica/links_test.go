@@ -30,8 +30,8 @@ func TestNewProcessEndsTheLinkToItsPredecessor(t *testing.T) {
 func TestLinkFailsOnlyAfterTimeout(t *testing.T) {
 	var l links
 	l.initialize(0, 10)
-	l.peers[2].lastHeartbeatAt = l.startedAt.Add(time.Hour)
-	for replica, silenceStart := range map[int]time.Time{1: l.startedAt, 2: l.peers[2].lastHeartbeatAt} {
+	l.peers[2].deliveredAt = l.startedAt.Add(time.Hour)
+	for replica, silenceStart := range map[int]time.Time{1: l.startedAt, 2: l.peers[2].deliveredAt} {
 		for duration, expected := range map[time.Duration]bool{linkFailureTimeout: false, linkFailureTimeout + 1: true} {
 			if actual := l.hasFailed(replica, silenceStart.Add(duration)); actual != expected {
 				t.Errorf("replica %d after %s without a heartbeat: hasFailed is %t, expected %t", replica, duration, actual, expected)
@@ -50,13 +50,15 @@ func TestLinkIsReplacedIfReachablePeerReceivesNothing(t *testing.T) {
 	peerReport := processReport{Replica: 1, Incarnation: etcdstore.Incarnation{Process: 20}}
 	ownReport := processReport{Replica: 0, Incarnation: etcdstore.Incarnation{Process: 10}}
 	for _, step := range []struct {
-		elapsed          time.Duration
-		reports          []processReport
-		isExpectedClosed bool
+		elapsed                            time.Duration
+		reports                            []processReport
+		isExpectedClosed, isExpectedFailed bool
 	}{
-		{time.Hour, []processReport{peerReport, ownReport}, false},
-		{time.Hour + deliveryTimeout, []processReport{peerReport}, false},
-		{time.Hour + deliveryTimeout + 1, []processReport{peerReport}, true},
+		{time.Hour, []processReport{peerReport, ownReport}, false, false},
+		{time.Hour + deliveryTimeout, []processReport{peerReport}, false, false},
+		{time.Hour + deliveryTimeout + 1, []processReport{peerReport}, true, false},
+		{time.Hour + linkFailureTimeout + 1, []processReport{peerReport}, true, true}, // OTHER-45
+		{2 * time.Hour, []processReport{peerReport, ownReport}, true, false},
 	} {
 		now := l.startedAt.Add(step.elapsed)
 		source.lastHeartbeatAt, l.peers[1].lastHeartbeatAt = now, now
@@ -64,6 +66,9 @@ func TestLinkIsReplacedIfReachablePeerReceivesNothing(t *testing.T) {
 		l.updateProcesses()
 		if l.expire(now, l.startedAt); isClosed != step.isExpectedClosed {
 			t.Fatalf("after %s: isClosed is %t, expected %t", step.elapsed, isClosed, step.isExpectedClosed)
+		}
+		if hasFailed := l.hasFailed(1, now); hasFailed != step.isExpectedFailed {
+			t.Fatalf("after %s: hasFailed is %t, expected %t", step.elapsed, hasFailed, step.isExpectedFailed)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
 
@@ -11,9 +12,11 @@ import (
 // does (journal/idle-cost.md). It sends the heartbeats, detects missed ones and ticks the groups that are not idle.
 func (h *Host) runTicks(ctx context.Context) {
 	resumedAt := time.Now()
+	meter := schedulingMeter{cpuTime: cores.GetProcessCPUTime()}
 	tickAt := h.getNextTickTime(resumedAt)
 	for wakeAt := tickAt; wait.Sleep(ctx, time.Until(wakeAt)); {
 		now := time.Now()
+		h.schedulingDelay.Store(int64(meter.recordWakeup(now.Sub(wakeAt), cores.GetProcessCPUTime())))
 		if now.Sub(wakeAt) > heartbeatInterval {
 			resumedAt = now // This process was paused or starved, so missed heartbeats do not indicate a peer failure.
 		}
@@ -32,6 +35,20 @@ func (h *Host) runTicks(ctx context.Context) {
 			wakeAt = nextExpiry
 		}
 	}
+}
+
+// schedulingMeter measures how long the operating system keeps this process from running.
+type schedulingMeter struct {
+	cpuTime time.Duration // At the last wakeup.
+	average time.Duration
+}
+
+// recordWakeup returns the moving average. The process's own CPU time is no part of a delay, because that load would follow
+// its leaderships to another node. One long pause, which the peers notice by themselves, counts as heartbeatTimeout.
+func (m *schedulingMeter) recordWakeup(lateness, cpuTime time.Duration) time.Duration {
+	delay := min(max(lateness-(cpuTime-m.cpuTime), 0), heartbeatTimeout)
+	m.cpuTime, m.average = cpuTime, m.average+(delay-m.average)/4
+	return m.average
 }
 
 // getNextTickTime takes the phase from the wall clock and the shard. The replicas of a shard then send and receive

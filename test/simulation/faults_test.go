@@ -32,7 +32,7 @@ func (g *group) injectFault() {
 		{p.wipe, g.deleteKeys}, {p.rollback, g.rollBack}, {p.silentRollback, g.rollBackSilently},
 		{p.emptyDisk, n.eraseDisk}, {p.oldDisk, n.returnSpareDisk}, {p.oldDisk, n.backUpDisk}, {p.corruptPart, n.losePart},
 		{p.assumeLost, n.forkWithout}, {p.assumeLost, n.commandRandomRestore}, {p.loseJournals, g.loseJournals},
-		{p.loseRows, n.loseRows}, {p.loseRows, n.returnLostFile},
+		{p.slowNodes, n.starve}, {p.slowNodes, n.slowDownDisk}, {p.loseRows, n.loseRows}, {p.loseRows, n.returnLostFile},
 	} {
 		if optional.isEnabled {
 			faults = append(faults, optional.inject, optional.inject)
@@ -179,7 +179,7 @@ func (w *world) stopFaults() {
 		g.isCut, g.registry.downUntil = [replicaCount][replicaCount]bool{}, [replicaCount]time.Duration{}
 		g.startNodes()
 		for _, n := range g.nodes {
-			n.catalogDownUntil = 0
+			n.catalogDownUntil, n.starvedUntil, n.serialSyncDuration = 0, 0, 0
 			if n.finishMerge != nil {
 				n.enqueueEvent(n.process, 3*time.Second, n.finishMerge) // A slow merge is a fault, and ends with the slow messages.
 			}

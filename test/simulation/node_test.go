@@ -29,6 +29,10 @@ type node struct {
 	highestPromised manifest.Epoch // On any of its disks.
 	// unnoticedLosses holds the destroyed files that the process still counts on.
 	unnoticedLosses []namedFile
+	// Until starvedUntil, the process runs for starvedRunTime in each starvedPeriod, and its heartbeats continue.
+	starvedUntil time.Duration
+	// Each sync takes serialSyncDuration, and covers the writes before its start. The last one runs from syncStartsAt to syncEndsAt.
+	serialSyncDuration, syncStartsAt, syncEndsAt time.Duration
 	// Only scenarios set these faults.
 	syncDelay       time.Duration
 	messageDelay    time.Duration
@@ -59,7 +63,11 @@ type process struct {
 }
 
 func (n *node) readClock() replication.Clock {
-	return replication.Clock{Elapsed: n.now, Wall: startTime.Add(n.now + n.clockOffset)}
+	clock := replication.Clock{Elapsed: n.now, Wall: startTime.Add(n.now + n.clockOffset)}
+	if n.now < n.starvedUntil {
+		clock.SchedulingDelay = starvedPeriod - tickInterval/2
+	}
+	return clock
 }
 
 func (g *group) startNodes() {
@@ -144,6 +152,8 @@ func (n *node) deliver(p *process, run func()) {
 	case p == nil || n.process != p:
 	case p.pausedUntil > n.now:
 		n.enqueueEvent(p, p.pausedUntil-n.now+n.randomDuration(time.Millisecond), run)
+	case n.now < n.starvedUntil && n.now%starvedPeriod >= starvedRunTime:
+		n.enqueueEvent(p, starvedPeriod-n.now%starvedPeriod, run)
 	default:
 		p.machine.SetClock(n.readClock())
 		run()
@@ -165,7 +175,7 @@ func (n *node) perform(p *process, actions replication.Actions) {
 		}
 		n.oracle.observeJournalWrite(n, actions.Journal)
 		if n.disk.writeJournal(write); write.NeedsSync {
-			n.postStep(journalSyncStep, p, n.getLatency()+n.syncDelay, func() {
+			n.postStep(journalSyncStep, p, n.getLatency()+n.syncDelay+n.scheduleSerialSync(), func() {
 				n.disk.syncJournal(write)
 				p.machine.HandleJournalSynced(write.Sequence)
 			})

@@ -12,6 +12,8 @@ type profile struct {
 	wipe, rollback, silentRollback bool
 	// Faults of disks. Without manyDisks, one disk is damaged at a time, and the others keep every row.
 	emptyDisk, oldDisk, corruptPart, manyDisks bool
+	// slowNodes starves processes of CPU time, and slows their journals.
+	slowNodes bool
 	// Faults after which the group needs an operator's flag.
 	assumeLost, loseJournals, loseRows bool
 }
@@ -28,6 +30,7 @@ var profiles = []profile{
 	{name: "two empty disks", wipe: true, rollback: true, emptyDisk: true, manyDisks: true},
 	{name: "many disks beside an intact registry", emptyDisk: true, oldDisk: true, manyDisks: true},
 	{name: "repeated forks", wipe: true, rollback: true, emptyDisk: true, oldDisk: true, manyDisks: true, assumeLost: true},
+	{name: "slow nodes", slowNodes: true, wipe: true, rollback: true, emptyDisk: true, oldDisk: true},
 	{name: "lost rows", corruptPart: true, loseRows: true},
 	{name: "lost journals", wipe: true, loseJournals: true},
 	{

@@ -2,6 +2,7 @@ package simulation
 
 const (
 	impairmentFile = "protocol/replication/impairment.go"
+	slownessFile   = "protocol/replication/slowness.go"
 	tooManyEpochs  = "epochs have started"
 )
 
@@ -36,6 +37,12 @@ var handoverMutations = []mutation{
 	{"impaired-is-not-preferred", "leader-cannot-read-index", tooManyEpochs, []edit{{
 		"protocol/replication/leader.go", "g.getImpairment(preferred) > g.getImpairment(g.config.Replica)", "false",
 	}}},
+	{"starved-leader-hands-over", "starved-leader", "still leads", []edit{{slownessFile, "wakeupsPerInsert = 4", "wakeupsPerInsert = 0"}}},
+	{"successor-is-much-faster", "all-replicas-slow", tooManyEpochs, []edit{{slownessFile, "slowDelayFactor = 4", "slowDelayFactor = 0"}}},
+	{"slow-leader-needs-probe", "starved-leader-and-followers-without-etcd", "has ended its epoch", []edit{{slownessFile, " && progress.report.HasRegistryAccess", ""}}},
+	{"short-starvation-is-ignored", "short-starvation", tooManyEpochs, []edit{{slownessFile, "= 750 * time.Millisecond", "= 1"}}},
+	{"only-journal-counts", "slow-leader-with-one-link", "still leads", []edit{{slownessFile, "g.isBlockingFollowers()", "false"}}},
+	{"election-allows-for-syncs", "slow-disks-elect-leader", "no replica accepts writes", []edit{{slownessFile, "= 15 * time.Second", "= time.Duration(0)"}}},
 	{"outage-starts-backoff", "two-candidates-without-etcd", "r3 is starved", []edit{{
 		"protocol/replication/election.go", "now + campaignBackoffDuration", "0",
 	}}},

@@ -41,7 +41,7 @@ type scenario struct {
 }
 
 var scenarios = slices.Concat(electionScenarios, evidenceScenarios, insertScenarios, cleanupScenarios, dropScenarios, trimScenarios,
-	ddlScenarios, salvageScenarios, voidScenarios, rebuildScenarios, progressScenarios, handoverScenarios, mergeScenarios, throttleScenarios,
+	ddlScenarios, salvageScenarios, voidScenarios, rebuildScenarios, progressScenarios, handoverScenarios, slowScenarios, mergeScenarios, throttleScenarios,
 	forcedScenarios, unprovenScenarios, foreignRegistryScenarios)
 
 // script holds the operations of a scenario.
@@ -100,6 +100,9 @@ func (s *script) waitForLeader(n *node) {
 }
 
 func (n *node) acceptsWrites() bool {
+	if n.process == nil {
+		return false
+	}
 	status := n.machine.GetStatus()
 	return status.IsLeader && status.Reason == ""
 }

@@ -22,8 +22,11 @@ const (
 	maxVoteDoublings = 3
 	// prepareTimeout is how long a candidate waits for its own promise and then the voters'. Each needs a journal sync, so
 	// it doubles with every campaign that ends for it, up to maxPrepareDoublings times.
+	// The time that the disks of any quorum are known to need is added.
 	prepareTimeout      = 2 * time.Second
 	maxPrepareDoublings = 2
+	// thirdAnswerTimeout is how long a candidate waits for a third vote or promise that it does not need.
+	thirdAnswerTimeout = 50 * time.Millisecond
 	// fileNameTimeout is the time that a Promise may take for each file that it lists. It allows for about 0.5 Mbit/s.
 	fileNameTimeout = time.Millisecond
 	// thirdReportTimeout is how long after its start a process waits for a third report.
@@ -49,6 +52,10 @@ type electionState struct {
 	lastCommandIDs      []uint64 // They stay with the request after the withdrawal of command.
 	isDraining          bool
 	resignedEpoch       manifest.Epoch // A late Append of this epoch names no leader.
+	// replacedLeader holds a leader that has named another successor, until the next leader. It can be too slow to vote in time.
+	replacedLeader manifest.ReplicaSet
+	// abstainsUntil keeps a slow leader from winning the election that it has caused, unless a candidate yields to it.
+	abstainsUntil time.Duration
 	// Before backoffUntil, a refused pre-vote is repeated after blockedRetryDelay. Each one postpones the campaign of the
 	// replica that grants it, so two replicas that cannot win would otherwise alternate and starve the third.
 	backoffUntil time.Duration
@@ -78,6 +85,8 @@ type candidacy struct {
 	startedAt        time.Duration
 	deadline         time.Duration // Of the voting or preparing phase.
 	nextPrepareAt    time.Duration
+	claimedAt        time.Duration
+	promiseDuration  time.Duration // From claimedAt until the last promise that was awaited.
 	command          *RestoreCommand
 	votes            [replicaCount]*Report
 	reports          [replicaCount]*Report
@@ -154,6 +163,7 @@ func (g *Group) acceptLeader(message Message, isLeader, isRegistryUnreachable bo
 	}
 	if isLeader {
 		g.election.voteDoublings, g.election.isRestoreRequested = 0, false
+		g.election.replacedLeader, g.election.abstainsUntil = 0, 0
 	}
 	if !isRegistryUnreachable {
 		g.election.blockingReason, g.election.waitingFor = "", 0
@@ -185,13 +195,16 @@ func (g *Group) handlePeerChange() {
 func (g *Group) handleResign(from int, resign *Resign) {
 	if resign.Epoch != 0 {
 		g.election.resignedEpoch = resign.Epoch
+		if resign.Successor >= 0 && resign.Successor != from {
+			g.election.replacedLeader = manifest.ReplicaSet(0).With(from)
+		}
 	}
 	if g.hint.process != 0 && g.hint.replica == from {
 		g.hint.process = 0
 		g.election.notBefore = max(g.election.notBefore, g.clock.Elapsed+rankDelay+g.getCampaignDelay(from))
 	}
 	if resign.Successor == g.config.Replica && g.leadership == nil {
-		g.election.notBefore = 0
+		g.election.notBefore, g.election.abstainsUntil = 0, 0
 		g.tickElection()
 	}
 }
@@ -204,7 +217,7 @@ func (g *Group) tickElection() {
 	c := g.candidacy
 	switch {
 	case c == nil:
-		if !g.hasWorkingLeader() && now >= g.election.notBefore && !g.election.isDraining {
+		if !g.hasWorkingLeader() && now >= max(g.election.notBefore, g.election.abstainsUntil) && !g.election.isDraining {
 			g.startPreVote()
 		}
 	case g.getRegistryOutage() > campaignOutageTimeout:
@@ -215,9 +228,11 @@ func (g *Group) tickElection() {
 		g.election.voteDoublings = min(g.election.voteDoublings+1, maxVoteDoublings)
 		g.finishPreVote()
 	case c.phase == voting:
-		g.requestVotes() // A node drops the request until it has started its replica of a new table.
+		g.requestVotes(false) // A node drops the request until it has started its replica of a new table.
 	case c.phase == preparing && now >= c.deadline:
 		g.finishPrepare()
+	case c.phase == preparing && c.reports[g.config.Replica] == nil:
+		g.requestVotes(true) // While this promise syncs, the voters must refuse a replica that has no link to this one.
 	case c.phase >= preparing && now >= c.nextPrepareAt:
 		g.sendPrepares()
 	}
@@ -243,13 +258,13 @@ func (g *Group) startPreVote() {
 	c.deadline = c.startedAt + voteTimeout<<g.election.voteDoublings
 	report := g.GetVoteReport()
 	g.candidacy, c.votes[g.config.Replica] = c, &report
-	g.requestVotes()
+	g.requestVotes(false)
 }
 
 // requestVotes omits a replica whose vote cannot arrive, because each request would still postpone its campaign.
-func (g *Group) requestVotes() {
+func (g *Group) requestVotes(includesVoters bool) {
 	for replica, vote := range g.candidacy.votes {
-		if vote == nil && g.peers[replica] != 0 {
+		if (vote == nil || includesVoters && replica != g.config.Replica) && g.peers[replica] != 0 {
 			g.send(replica, Message{PreVote: &PreVote{Round: g.candidacy.round}})
 		}
 	}
@@ -290,8 +305,10 @@ func (g *Group) handleVote(from int, vote *Vote) {
 	}
 	c.votes[from] = &vote.Report
 	c.mergeCommand(vote.Command)
-	if g.getReachable()&^getReporters(c.votes) == 0 {
+	if awaited := g.getReachable() &^ getReporters(c.votes); awaited == 0 {
 		g.finishPreVote()
+	} else if awaited == g.election.replacedLeader && c.areVotersVerified() {
+		c.deadline = min(c.deadline, g.clock.Elapsed+thirdAnswerTimeout)
 	}
 }
 
@@ -384,8 +401,9 @@ func (g *Group) claimEpoch(decision Decision) {
 	c.phase, c.epoch = claiming, g.chooseEpoch(decision)
 	c.guard = c.image.Guard
 	g.executeForCandidate(&registry.Transaction{Puts: registry.PlanClaim(c.image, c.epoch)}, func(result registry.Result) {
-		c.headStamp = registry.GetFirstStamp(c.image, result.Revision)
+		c.headStamp, c.claimedAt = registry.GetFirstStamp(c.image, result.Revision), g.clock.Elapsed
 		c.phase, c.deadline = preparing, g.clock.Elapsed+prepareTimeout<<g.election.prepareDoublings
+		c.deadline += 4 * getQuorumSyncDuration(c.votes) // Each of the two syncs can wait for a running one.
 		for _, vote := range c.votes {
 			if vote != nil && c.needsFiles {
 				c.deadline += time.Duration(vote.FileCount) * fileNameTimeout
@@ -459,7 +477,18 @@ func (g *Group) handlePromise(from int, promise *Promise) {
 	}
 	if getReporters(c.votes)&g.getReachable()&^getReporters(c.reports) == 0 {
 		g.finishPrepare()
+	} else if c.hasSufficientPromises() {
+		c.deadline = min(c.deadline, g.clock.Elapsed+thirdAnswerTimeout)
 	}
+}
+
+// hasSufficientPromises reports whether a third promise could neither change the history nor admit a disk.
+func (c *candidacy) hasSufficientPromises() bool {
+	return getReporters(c.reports).Len() >= quorumSize && c.image.Problem == nil && c.image.IsUntouched && c.areVotersVerified()
+}
+
+func (c *candidacy) areVotersVerified() bool {
+	return !slices.ContainsFunc(c.votes[:], func(vote *Report) bool { return vote != nil && vote.State != Verified })
 }
 
 func (g *Group) finishPrepare() {
@@ -471,6 +500,7 @@ func (g *Group) finishPrepare() {
 		g.abandonCandidacy(0) // The promises lack the file lists.
 	} else if mayProceed {
 		c.phase, g.election.voteDoublings, g.election.prepareDoublings = publishing, 0, 0
+		c.promiseDuration, g.election.replacedLeader = g.clock.Elapsed-c.claimedAt, 0
 		g.publish(decision)
 		return
 	}

@@ -185,6 +185,7 @@ func (g *Group) createFollowerReport() Report {
 	report.Impairment, report.Table = g.getRecentImpairment(), g.getTableProgress()
 	report.Unreachable = manifest.AllReplicas &^ g.getReachable()
 	report.HasRegistryAccess = g.clock.Elapsed < g.impairment.registryAccessUntil
+	g.describeDelays(&report)
 	report.IsFetchingSnapshot = g.isFetchingSnapshot && !f.hasSnapshotFailed
 	return report
 }
@@ -211,6 +212,7 @@ func (g *Group) GetVoteReport() Report {
 	report := g.describeJournal()
 	report.HasFiles, report.Disks = g.inventory.HasFiles(), g.manifest.Disks.Advance(g.log.getAfter(g.manifest.Index()))
 	report.NewestFile, report.FileCount = g.inventory.GetNewestPosition(), g.inventory.CountFiles()
+	report.SyncDuration = g.slowness.getUsualSyncDuration()
 	report.ForcedIn = max(g.manifest.ForcedIn, g.manifest.RebuiltIn)
 	report.HasInserts = g.manifest.InsertClock.Count > 0 || g.manifest.InsertedAt != 0 // The clock counts no replay.
 	for _, entry := range g.log.getAfter(g.manifest.Index()) {

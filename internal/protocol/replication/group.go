@@ -82,6 +82,8 @@ type Config struct {
 type Clock struct {
 	Elapsed time.Duration // Monotonic.
 	Wall    time.Time
+	// SchedulingDelay is how long the process has recently had to wait for CPU time, on average, when it had work to do.
+	SchedulingDelay time.Duration
 }
 
 // Disk is what a replica finds when it starts.
@@ -120,6 +122,7 @@ type Group struct {
 	indexing   indexingState
 	salvage    salvageState
 	impairment impairmentState
+	slowness   slownessState
 	rejoin     rejoinState
 	// failedMerges holds the targets of the pending merges of which an attempt has failed.
 	failedMerges map[inventory.File]bool

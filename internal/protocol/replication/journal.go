@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
@@ -74,8 +75,9 @@ type encodedSnapshot struct {
 }
 
 type syncWaiter struct {
-	sequence uint64
-	resume   func()
+	sequence    uint64
+	requestedAt time.Duration
+	resume      func()
 }
 
 func (j *journalState) markEntriesAfter(index uint64) {
@@ -85,7 +87,7 @@ func (j *journalState) markEntriesAfter(index uint64) {
 // runAfterSync calls resume once the present state is durable.
 func (g *Group) runAfterSync(resume func()) {
 	g.journal.isDirty, g.journal.needsSync = true, true
-	g.journal.waiters = append(g.journal.waiters, syncWaiter{sequence: g.journal.sequence + 1, resume: resume})
+	g.journal.waiters = append(g.journal.waiters, syncWaiter{sequence: g.journal.sequence + 1, requestedAt: g.clock.Elapsed, resume: resume})
 }
 
 // HandleJournalSynced reports that the writes up to sequence are durable.
@@ -93,6 +95,7 @@ func (g *Group) HandleJournalSynced(sequence uint64) {
 	for len(g.journal.waiters) > 0 && g.journal.waiters[0].sequence <= sequence {
 		waiter := g.journal.waiters[0]
 		g.journal.waiters = g.journal.waiters[1:]
+		g.slowness.recordSync(waiter.requestedAt, g.clock.Elapsed)
 		waiter.resume()
 	}
 }

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/identity/window"
@@ -67,10 +68,10 @@ func (g *Group) becomeLeader(adopted *adoption) {
 	g.following.isConfirmed, g.following.verifiedAt = true, start.Position.Index
 	now := g.clock.Elapsed
 	l := &leadership{
-		tracker: tracker{start: start.Position}, epoch: c.epoch, quorumAt: now, windowClock: windowClock{advancedAt: now}, inSyncSince: now,
+		tracker: tracker{start: start.Position}, epoch: c.epoch, windowClock: windowClock{advancedAt: now}, inSyncSince: now,
 		proposals: proposalState{tip: start.Head()}, tickets: reservation.NewTickets(c.epoch),
 		writer: registry.NewWriter(c.image, c.guard, adopted.layout, adopted.records), checks: checkSchedule{recordedAt: now},
-		leastImpairedAt: now,
+		leastImpairedAt: now, quorumAt: now + 2*c.promiseDuration, // The epoch start needs the same disks, and can wait for a running sync.
 	}
 	l.checks.recordVerification(now, g.getCheckInterval(), l.writer.SizeBytes())
 	l.restore = restoreState{checkRound: 1, index: start.Position.Index}
@@ -210,7 +211,7 @@ func (g *Group) sendAppend(replica int) {
 		Start: l.start, Reported: g.following.reported, Previous: g.log.getHead(progress.next - 1).Position,
 		Entries: manifest.EncodeEntries(entries), Last: g.log.getLastIndex(), CommitIndex: l.commitIndex, ReadIndexRound: l.readIndexRound,
 		CheckRound: l.restore.checkRound, NeedsReport: needsReport, NeedsSnapshot: progress.needsSnapshot, IsRegistryUnreachable: g.isRegistryUnreachable(),
-		IsUnindexed: !g.state.Unindexed.isEmpty(), NeedsRegistryProbe: g.impairment.current == stalledJournal || g.isTransferDue(replica),
+		IsUnindexed: !g.state.Unindexed.isEmpty(), NeedsRegistryProbe: g.impairment.current == stalledJournal || g.isTransferDue(replica) || g.isFasterFollower(replica),
 	}
 	if progress.isConfirmed {
 		request.Confirmed = progress.report.Process
@@ -283,7 +284,7 @@ func (g *Group) isSendingSnapshot() bool {
 	return false
 }
 
-// planHandover ends the epoch to admit a recovering replica, to shut down, to replace an impaired leader, or to spread the leaders evenly.
+// planHandover ends the epoch to admit a recovering replica, to shut down, to replace an impaired or slow leader, or to spread the leaders evenly.
 func (g *Group) planHandover() {
 	l, now, preferred := g.leadership, g.clock.Elapsed, g.config.PreferredLeader
 	schedule := func(reason string, successor int) {
@@ -291,10 +292,10 @@ func (g *Group) planHandover() {
 		l.handover = &handover{reason: reason, successor: successor, deadline: now + handoverTimeout}
 	}
 	if !g.getActive().Has(preferred) || l.followers[preferred].known.Held < g.fetches.FetchableIndex() ||
-		g.getImpairment(preferred) > g.getImpairment(g.config.Replica) {
+		g.getImpairment(preferred) > g.getImpairment(g.config.Replica) || l.isSlower(preferred, g.config.Replica, l.followers[preferred].report.Unreachable != 0) {
 		l.inSyncSince = now
 	}
-	lessImpaired := g.findLessImpairedReplica()
+	lessImpaired, faster := g.findLessImpairedReplica(), g.findFasterSuccessor()
 	if lessImpaired < 0 {
 		l.leastImpairedAt = now
 	}
@@ -309,6 +310,14 @@ func (g *Group) planHandover() {
 	case lessImpaired >= 0 && now-l.leastImpairedAt > impairedHandoverDelay && now >= g.impairment.handoverNotBefore:
 		g.impairment.handoverNotBefore = now + impairmentLifetime
 		schedule(g.getImpairment(g.config.Replica).String(), lessImpaired)
+	case faster >= 0 && now >= g.slowness.resignedUntil:
+		g.slowness.resignedDelay, g.slowness.resignedUntil = g.clock.SchedulingDelay, now+impairmentLifetime
+		own := &l.followers[g.config.Replica].report
+		reason := fmt.Sprintf("it waits %s for CPU time and %s for its journal, and %s is faster",
+			own.SchedulingDelay.Round(time.Millisecond), own.SyncDuration.Round(time.Millisecond), g.config.Names[faster])
+		g.election.abstainsUntil = now + blockedRetryDelay + 4*min(own.SyncDuration, maxElectionSyncDuration)
+		// The inserts in flight end sooner by a retry at the successor.
+		l.handover = &handover{reason: reason, successor: faster, deadline: now}
 	case g.isTransferDue(preferred) && l.followers[preferred].report.HasRegistryAccess:
 		schedule("the preferred leader is in sync", preferred)
 	}

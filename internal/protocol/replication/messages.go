@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
@@ -57,7 +59,7 @@ type Append struct {
 	Abandoned manifest.Position `cbor:"13,keyasint,omitzero"`
 	// IsUnindexed says that the leader refuses inserts until it has read block IDs. Only the status uses it.
 	IsUnindexed bool `cbor:"14,keyasint,omitzero"`
-	// NeedsRegistryProbe asks for Report.HasRegistryAccess, because the leader is stalled or the follower is due to take over.
+	// NeedsRegistryProbe asks for Report.HasRegistryAccess, because the leader is stalled or slow, or the follower is due to take over.
 	NeedsRegistryProbe bool `cbor:"15,keyasint,omitzero"`
 }
 
@@ -105,6 +107,9 @@ type Report struct {
 	Unreachable manifest.ReplicaSet `cbor:"23,keyasint,omitzero"`
 	// HasRegistryAccess says that a probe has succeeded within registryProbeLifetime.
 	HasRegistryAccess bool `cbor:"24,keyasint,omitzero"`
+	// SchedulingDelay is that of Clock. SyncDuration is the usual one of the journal. In the answer to an Append, it is at least that of the running sync.
+	SchedulingDelay time.Duration `cbor:"25,keyasint,omitzero"`
+	SyncDuration    time.Duration `cbor:"26,keyasint,omitzero"`
 }
 
 // PreVote asks whether the receiver would take part in an epoch change. It changes no durable state.

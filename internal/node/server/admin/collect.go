@@ -121,9 +121,9 @@ func (h *Handler) buildFullReport(ctx context.Context) *nodeReport {
 	for _, node := range h.config.Topology.GetReplicas(self.Shard) {
 		if node.Name != self.Name && !h.config.Host.HasLinkTo(node.Name) {
 			report.UnlinkedNodes = append(report.UnlinkedNodes, node.Name)
-			if h.config.Host.HasLinkFailed(node.Replica) {
-				report.FailedLinkNodes = append(report.FailedLinkNodes, node.Name)
-			}
+		}
+		if node.Name != self.Name && h.config.Host.HasLinkFailed(node.Replica) {
+			report.FailedLinkNodes = append(report.FailedLinkNodes, node.Name)
 		}
 	}
 	if catalog := h.config.Catalog; catalog.IsReady() {
