@@ -66,7 +66,7 @@ type Config struct {
 
 // Limits bounds the resources of one storage node.
 type Limits struct {
-	MemoryMiB int `toml:"memory_mib"`
+	MemoryMiB int `toml:"memory_mib,omitempty"` // 0 lets each node derive it from its machine.
 	// FetchMiBPerSecond caps the download of parts that the node lacks. 0 means no cap.
 	FetchMiBPerSecond      int `toml:"fetch_mib_per_second"`
 	ShutdownTimeoutSeconds int `toml:"shutdown_timeout_seconds"`
@@ -100,7 +100,7 @@ func New(directory string) *Config {
 		ClusterName: "main",
 		Restore:     RestoreAuto,
 		LogLevel:    "info",
-		Limits:      Limits{MemoryMiB: 2048, ShutdownTimeoutSeconds: 30},
+		Limits:      Limits{ShutdownTimeoutSeconds: 30},
 		directory:   directory,
 	}
 }

@@ -53,7 +53,9 @@ func (c *Config) Validate() error {
 	}
 	v.checkCondition(c.Restore == RestoreAuto || c.Restore == RestoreManual, "restore", "value %q, expected auto or manual", c.Restore)
 	v.checkCondition(new(slog.Level).UnmarshalText([]byte(c.LogLevel)) == nil, "log_level", "value %q, expected debug, info, warn or error", c.LogLevel)
-	v.checkMinimum("limits.memory_mib", c.Limits.MemoryMiB, minMemoryMiB)
+	if c.Limits.MemoryMiB != 0 {
+		v.checkMinimum("limits.memory_mib", c.Limits.MemoryMiB, minMemoryMiB)
+	}
 	v.checkMinimum("limits.fetch_mib_per_second", c.Limits.FetchMiBPerSecond, 0)
 	v.checkMinimum("limits.shutdown_timeout_seconds", c.Limits.ShutdownTimeoutSeconds, 1)
 	if c.ListenHost != "" {

@@ -1,14 +1,50 @@
 package node
 
 import (
+	"fmt"
 	"os"
 	"runtime/debug"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/foundation/cores"
 )
 
-// Twice writeCacheBytesPerCore saved no more CPU time (journal/write-cache.md).
-const writeCacheBytesPerCore = 128 << 20
+const (
+	// floodMemoryMiB holds a flood and 30,000 parts.
+	floodMemoryMiB = 2048
+	// Twice writeCacheBytesPerCore saved no more CPU time (journal/unreleased/page-cache.md).
+	writeCacheBytesPerCore = 128 << 20
+)
+
+// resolveMemoryMiB returns limits.memory_mib, or its default for the machine or container of the node.
+func resolveMemoryMiB(cluster *config.Config, nodeName string) (int, error) {
+	if cluster.Limits.MemoryMiB != 0 {
+		return cluster.Limits.MemoryMiB, nil
+	}
+	machineBytes, err := memlimit.FromSystem()
+	if err != nil {
+		return 0, fmt.Errorf("read the memory of the machine, because limits.memory_mib is not set: %w", err)
+	}
+	if limitBytes, err := memlimit.FromCgroup(); err == nil { // It fails if there is no limit.
+		machineBytes = min(machineBytes, limitBytes)
+	}
+	return computeDefaultMemoryMiB(int(machineBytes>>20), cluster.Nodes, nodeName), nil
+}
+
+// computeDefaultMemoryMiB leaves half of a large machine to the page cache, and divides the rest among the nodes of its host.
+func computeDefaultMemoryMiB(machineMiB int, nodes []config.Node, nodeName string) int {
+	var ownHost string
+	nodeCounts := map[string]int{}
+	for _, member := range nodes {
+		nodeCounts[member.Host]++
+		if member.Name == nodeName {
+			ownHost = member.Host
+		}
+	}
+	return max(machineMiB/2/max(nodeCounts[ownHost], 1), min(machineMiB/4*3, floodMemoryMiB))
+}
 
 // memoryBudget divides limits.memory_mib.
 type memoryBudget struct {

@@ -142,9 +142,12 @@ func (n *node) getStatementDrainTimeout() time.Duration {
 }
 
 func (n *node) startServices() (err error) {
-	n.descriptors, err = divideDescriptors(n.Cluster.Limits.MemoryMiB)
+	memoryMiB, err := resolveMemoryMiB(n.Cluster, n.Name)
 	if err == nil {
-		err = n.assembleServices()
+		n.descriptors, err = divideDescriptors(memoryMiB)
+	}
+	if err == nil {
+		err = n.assembleServices(divideMemory(memoryMiB))
 	}
 	if err == nil {
 		err = n.startListeners()
@@ -170,10 +173,9 @@ func (n *node) runCleanups() {
 	}
 }
 
-func (n *node) assembleServices() error {
+func (n *node) assembleServices(budget memoryBudget) error {
 	cluster, nodes := n.Cluster, n.Cluster.BuildTopology()
 	n.currentTopology.Store(nodes)
-	budget := divideMemory(cluster.Limits.MemoryMiB)
 	budget.tuneCollector()
 	cores.AddSpareProcessors()
 	scheduler.Default.RegisterMetrics(prometheus.DefaultRegisterer)

@@ -142,6 +142,7 @@ func (c *Cluster) writeConfig() (err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		c.Config = config.New(c.Directory)
 		c.Config.GenerateClusterID()
+		c.Config.Limits.MemoryMiB = 2048 // The machine is not dedicated to the nodes.
 		options.Shards, options.Coordinators = cmp.Or(options.Shards, 1), cmp.Or(options.Coordinators, 3)
 	} else if err != nil {
 		return err
