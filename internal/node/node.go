@@ -36,6 +36,7 @@ import (
 	"lodestone.example/lodestone.git/internal/statements/catalog"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
 	"lodestone.example/lodestone.git/internal/statements/view"
 	"lodestone.example/lodestone.git/internal/storage/part"
 	"lodestone.example/lodestone.git/internal/storage/writecache"
@@ -202,11 +203,12 @@ func (n *node) assembleServices(budget memoryBudget) error {
 		}
 		filesystem = writeCache
 	}
+	partCache := part.NewCache(filesystem, part.CacheOptions{MaximumMemoryBytes: budget.partCacheBytes, MaximumOpenFiles: n.descriptors.openPartCount})
 	// This takes the lock on the data directory, so it precedes everything else that writes there.
 	n.host, err = replica.Open(replica.Config{
 		Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory, FS: filesystem, WriteCache: writeCache,
 		Etcd: etcd, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards,
-		PartCache:           part.NewCache(filesystem, part.CacheOptions{MaximumMemoryBytes: budget.partCacheBytes, MaximumOpenFiles: n.descriptors.openPartCount}),
+		PartCache:           partCache,
 		JournalCacheBytes:   budget.journalCacheBytes,
 		MergeMemoryBytes:    budget.mergeBytes,
 		ManualRestore:       cluster.Restore == config.RestoreManual,
@@ -223,7 +225,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 		}
 	})
 	tables, err := catalog.Open(catalog.Config{Topology: nodes, NodeName: n.Name, Directory: n.DataDirectory,
-		PeerClient: n.peerClient, PeerServer: n.peerServer, Host: n.host, Shards: shards, Logger: n.Logger, DescribeQuery: view.Describe,
+		PeerClient: n.peerClient, PeerServer: n.peerServer, Host: n.host, Shards: shards, Logger: n.Logger, DescribeQuery: view.Describe, CheckProjection: plan.CheckProjection,
 		Registry: n.host.GetRegistry(), FormatVersion: n.host.GetFormatVersion, ManualRestore: cluster.Restore == config.RestoreManual})
 	if err != nil {
 		return err
@@ -245,10 +247,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 		return err
 	}
 	if n.own.Shard == 1 { // A check needs every shard, so the nodes of one suffice.
-		ctx, cancel := context.WithCancel(context.Background())
-		var watcher sync.WaitGroup
-		watcher.Go(func() { inserts.WatchFences(ctx) })
-		n.addCleanup(func() { cancel(); watcher.Wait() })
+		n.runUntilCleanup(inserts.WatchFences)
 	}
 	queryDisk, err := operator.OpenDisk(filepath.Join(n.DataDirectory, "tmp", "query"), n.host.GetDiskBudget().GetSpareBytes)
 	if err != nil {
@@ -257,7 +256,8 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	n.host.GetDiskBudget().SetSpaceReclaimer(queryDisk.ReclaimSpace)
 	statements := engine.New(engine.Config{Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Ingest: inserts,
-		Logger: n.Logger, GetCurrentTopology: n.currentTopology.Load, QueryMemoryLimitBytes: budget.queryBytes, QueryDisk: queryDisk})
+		Projections: n.startProjections(tables, partCache, budget),
+		Logger:      n.Logger, GetCurrentTopology: n.currentTopology.Load, QueryMemoryLimitBytes: budget.queryBytes, QueryDisk: queryDisk})
 	var monitor coordinator.Monitor
 	n.admin = admin.New(admin.Config{Topology: nodes, NodeName: n.Name, RestoreMode: cluster.Restore, Authenticator: n.authenticator,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Logger: n.Logger,

@@ -61,10 +61,14 @@ func (p *parser) parseCreateTable() *CreateTable {
 
 func (p *parser) parseTableElements(statement *CreateTable) {
 	for !p.token.is(")") {
-		if next := p.peek(); next.isName() && !p.isTypeName(next) {
-			p.refuse("a table's ", "INDEX", "PROJECTION", "CONSTRAINT")
+		next := p.peek()
+		isColumn := !next.isName() || p.isTypeName(next)
+		if !isColumn {
+			p.refuse("a table's ", "INDEX", "CONSTRAINT")
 		}
-		if p.accept("PRIMARY KEY") {
+		if (!isColumn || p.isAtProjectionQuery()) && p.accept("PROJECTION") {
+			statement.Projections = append(statement.Projections, p.parseProjectionDefinition())
+		} else if p.accept("PRIMARY KEY") {
 			statement.PrimaryKey = p.parseExpression()
 		} else {
 			statement.Columns = append(statement.Columns, p.parseColumnDefinition())
@@ -125,7 +129,7 @@ func (p *parser) parseTTL() Expression {
 	return expression
 }
 
-var alterKeywords = newKeywordSet("ADD DROP COMMENT MODIFY REMOVE")
+var alterKeywords = newKeywordSet("ADD DROP COMMENT MODIFY REMOVE MATERIALIZE")
 
 var columnKeywords = newKeywordSet("DEFAULT MATERIALIZED ALIAS EPHEMERAL")
 
@@ -201,8 +205,10 @@ func (p *parser) parseAlter() *AlterTable {
 
 func (p *parser) parseAlterCommand() AlterCommand {
 	command := AlterCommand{Kind: acceptAny(p, AddColumn, DropColumn, CommentColumn, ModifyTTL, RemoveTTL, ModifyComment,
-		DropPartition, DetachPartition, AttachPartition, Freeze, Unfreeze, AttachBackup)}
+		DropPartition, DetachPartition, AttachPartition, Freeze, Unfreeze, AttachBackup, AddProjection, DropProjection, MaterializeProjection)}
 	switch command.Kind {
+	case AddProjection, DropProjection, MaterializeProjection:
+		p.parseProjectionCommand(&command)
 	case AddColumn:
 		command.Conditional = p.accept("IF NOT EXISTS")
 		command.Column = p.parseColumnDefinition()

@@ -36,6 +36,7 @@ type CreateTable struct {
 	Table         TableName
 	IfNotExists   bool
 	Columns       []ColumnDefinition
+	Projections   []ProjectionDefinition
 	As            *TableName // The table whose definition is copied.
 	Engine        *Function  // Nil without an ENGINE clause.
 	PartitionBy   Expression
@@ -84,6 +85,10 @@ const (
 	Freeze          AlterKind = "FREEZE"
 	Unfreeze        AlterKind = "UNFREEZE"
 	AttachBackup    AlterKind = "ATTACH BACKUP" // Loads a frozen copy. ClickHouse has no such command.
+
+	AddProjection         AlterKind = "ADD PROJECTION"
+	DropProjection        AlterKind = "DROP PROJECTION"
+	MaterializeProjection AlterKind = "MATERIALIZE PROJECTION"
 )
 
 // AlterCommand is one operation of ALTER TABLE.
@@ -97,8 +102,9 @@ type AlterCommand struct {
 	TTL              Expression
 	Comment          string // ModifyComment.
 	Partition        Partition
-	LoadedPartitions []Partition // AttachBackup.
-	BackupName       string      // Freeze, Unfreeze and AttachBackup.
+	LoadedPartitions []Partition          // AttachBackup.
+	Projection       ProjectionDefinition // Only AddProjection sets more than its Name.
+	BackupName       string               // Freeze, Unfreeze and AttachBackup.
 }
 
 // AlterTable is ALTER TABLE.

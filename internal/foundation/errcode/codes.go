@@ -76,6 +76,9 @@ const (
 	AccessDenied                     Code = 497
 	AuthenticationFailed             Code = 516
 	ClusterDoesntExist               Code = 701
+	NoSuchProjectionInTable          Code = 582
+	IllegalProjection                Code = 583
+	ProjectionNotUsed                Code = 584
 	HaveDependentObjects             Code = 630
 	DeduplicationIsNotPossible       Code = 764
 	KeeperException                  Code = 999
@@ -155,6 +158,9 @@ var descriptions = map[Code]struct {
 	AccessDenied:                     {"ACCESS_DENIED", http.StatusForbidden},
 	AuthenticationFailed:             {"AUTHENTICATION_FAILED", http.StatusForbidden},
 	ClusterDoesntExist:               {"CLUSTER_DOESNT_EXIST", http.StatusBadRequest},
+	NoSuchProjectionInTable:          {"NO_SUCH_PROJECTION_IN_TABLE", http.StatusBadRequest},
+	IllegalProjection:                {"ILLEGAL_PROJECTION", http.StatusBadRequest},
+	ProjectionNotUsed:                {"PROJECTION_NOT_USED", http.StatusBadRequest},
 	HaveDependentObjects:             {"HAVE_DEPENDENT_OBJECTS", http.StatusBadRequest},
 	DeduplicationIsNotPossible:       {"DEDUPLICATION_IS_NOT_POSSIBLE", http.StatusBadRequest},
 	KeeperException:                  {"KEEPER_EXCEPTION", http.StatusServiceUnavailable},

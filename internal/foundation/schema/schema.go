@@ -70,6 +70,8 @@ type Table struct {
 	Settings   map[string]string `json:"settings,omitempty"`
 	Comment    string            `json:"comment,omitempty"`
 
+	Projections []Projection `json:"projections,omitempty"`
+
 	// SkippedColumnIDs holds the ranges that forced generations have skipped. Only abandoned DDL has used them.
 	SkippedColumnIDs []ColumnIDRange `json:"skipped_column_ids,omitempty"`
 

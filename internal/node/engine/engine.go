@@ -23,6 +23,7 @@ import (
 	"lodestone.example/lodestone.git/internal/statements/ingest"
 	"lodestone.example/lodestone.git/internal/statements/query"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/statements/query/projection"
 )
 
 // Config holds the dependencies of an Engine.
@@ -36,6 +37,7 @@ type Config struct {
 	Host          *replica.Host
 	Shards        *shard.Client
 	Ingest        *ingest.Service
+	Projections   *projection.Store
 	Logger        *slog.Logger
 	// GetCurrentTopology returns Topology with the addresses of the last reload.
 	GetCurrentTopology func() *topology.Topology
@@ -64,7 +66,7 @@ func New(config Config) *Engine {
 	e.executor = query.New(query.Config{
 		Topology: config.Topology, NodeName: config.NodeName, PeerClient: config.PeerClient, PeerServer: config.PeerServer,
 		Tables: tableResolver{e}, OpenSnapshot: config.Host.OpenSnapshot, MemoryLimitBytes: config.QueryMemoryLimitBytes,
-		Disk: config.QueryDisk, RunFragment: e.runFragment, FormatVersion: config.Host.GetFormatVersion,
+		Disk: config.QueryDisk, Projections: config.Projections, RunFragment: e.runFragment, FormatVersion: config.Host.GetFormatVersion,
 	})
 	killMethod.Handle(config.PeerServer, e.handleKill)
 	maintainMethod.Handle(config.PeerServer, e.handleMaintenance)
@@ -159,8 +161,10 @@ func (x *execution) execute(ctx context.Context, statement sql.Statement) error 
 		}
 	}
 	err := x.changeCatalog(ctx, statement)
-	x.logRemovals(statement, err)
-	return err
+	if x.logRemovals(statement, err); err != nil {
+		return err
+	}
+	return x.waitForProjections(ctx, statement)
 }
 
 func (x *execution) changeCatalog(ctx context.Context, statement sql.Statement) error {

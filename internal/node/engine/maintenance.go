@@ -16,9 +16,10 @@ import (
 
 // maintenanceRequest is an operation on one node's replica of a table.
 type maintenanceRequest struct {
-	Action     string // A sql.SystemKind, a sql.AlterKind, or a constant such as loadBackupAction.
-	TableUUID  string
-	NowSeconds int64 // The Unix time at which an OPTIMIZE began.
+	Action         string // A sql.SystemKind, a sql.AlterKind, or a constant such as loadBackupAction.
+	TableUUID      string
+	NowSeconds     int64  // The Unix time at which an OPTIMIZE began.
+	ProjectionName string `cbor:",omitempty"`
 	// The other fields are those of a recovery.BackupRequest.
 	TableVersion       uint64
 	PartitionID        string
@@ -101,6 +102,8 @@ func (e *Engine) handleMaintenance(ctx context.Context, request *maintenanceRequ
 		err = host.Sync(ctx, request.TableUUID)
 	case string(sql.RestartReplica):
 		err = host.Restart(ctx, request.TableUUID)
+	case string(sql.MaterializeProjection):
+		err = e.materializeProjection(ctx, request)
 	case expirePartsAction:
 		err = host.ExpireParts(ctx, request.TableUUID)
 	case removeDroppedColumnsAction:

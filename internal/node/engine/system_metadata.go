@@ -37,6 +37,7 @@ func (e *Engine) defineSystemTables() map[string]*query.VirtualTable {
 		"merges":             e.defineMerges(),
 		"parts":              e.defineParts(),
 		"processes":          e.defineProcesses(),
+		"projections":        e.defineProjections(),
 		"replicas":           e.defineReplicas(),
 		"replicated_fetches": e.defineFetches(),
 		"replication_queue":  e.defineQueue(),

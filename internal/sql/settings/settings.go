@@ -52,6 +52,8 @@ type Settings struct {
 	Limit                       uint64
 	Offset                      uint64
 	AsteriskHasMaterialized     bool
+	UseProjections              bool
+	RequiresProjection          bool
 	JoinUseNulls                bool
 	AdditionalTableFilters      string // A map literal.
 	Readonly                    int    // 1 and 2 allow only reads. A session cannot lower it.
@@ -60,6 +62,7 @@ type Settings struct {
 	MaxQueryBytes               uint64
 	DescribeIncludeSubcolumns   bool
 	CheckQuerySingleValueResult bool
+	MutationsSync               int
 	BackupRowCount              string // Empty if it is not set.
 	AllowNonEmptyTables         bool
 	DistributedDDLTaskTimeout   time.Duration // The wait for DDL to be final in every shard.

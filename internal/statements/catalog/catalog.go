@@ -63,18 +63,19 @@ type Registry interface {
 
 // Config holds the dependencies of a Catalog.
 type Config struct {
-	Topology      *topology.Topology
-	NodeName      string
-	FS            vfs.FS // Nil means the file system of the host.
-	Directory     string // The data directory of the node.
-	PeerClient    *peer.Client
-	PeerServer    *peer.Server // Open registers the handlers of the catalog.
-	Host          Host
-	Shards        Groups
-	Registry      Registry
-	FormatVersion clusterformat.Source
-	DescribeQuery ddl.QueryDescriber
-	Logger        *slog.Logger // Nil means slog.Default.
+	Topology        *topology.Topology
+	NodeName        string
+	FS              vfs.FS // Nil means the file system of the host.
+	Directory       string // The data directory of the node.
+	PeerClient      *peer.Client
+	PeerServer      *peer.Server // Open registers the handlers of the catalog.
+	Host            Host
+	Shards          Groups
+	Registry        Registry
+	FormatVersion   clusterformat.Source
+	DescribeQuery   ddl.QueryDescriber
+	CheckProjection ddl.ProjectionChecker
+	Logger          *slog.Logger // Nil means slog.Default.
 	// ManualRestore leaves the repair of a damaged witness to Restore.
 	ManualRestore bool
 }

@@ -26,6 +26,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
+	"lodestone.example/lodestone.git/internal/statements/query/projection"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -47,6 +48,7 @@ type Config struct {
 	Tables     Tables
 	// OpenSnapshot returns the parts of this node's shard.
 	OpenSnapshot func(ctx context.Context, tableUUID string, options part.ReadOptions) (*part.Snapshot, error)
+	Projections  *projection.Store // Optional.
 	// MemoryLimitBytes bounds the memory of all queries on this node. 0 means 384 MiB for each core.
 	MemoryLimitBytes int64
 	// Disk holds what exceeds the memory. If it is nil, such a query fails.

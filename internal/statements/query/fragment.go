@@ -12,6 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
+	"lodestone.example/lodestone.git/internal/statements/query/projection"
 	"lodestone.example/lodestone.git/internal/statements/query/scan"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -114,6 +115,7 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 	steps, aggregate := splitAggregate(r.fragment.Steps)
 	var source operator.Stream
 	var snapshot *part.Snapshot
+	var projected *projection.Read
 	var err error
 	waitUntilDurable := func(context.Context) error { return nil }
 	if r.fragment.Source.Table == nil {
@@ -135,7 +137,12 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 		if err := r.recordState(snapshot); err != nil {
 			return nil, err
 		}
-		source, steps, err = r.openScan(r.environment, snapshot, steps)
+		scanned := snapshot
+		if projected = r.openProjection(snapshot); projected != nil {
+			defer projected.Release()
+			scanned = projected.Uncovered
+		}
+		source, steps, err = r.openScan(r.environment, scanned, steps)
 	}
 	if err != nil {
 		return nil, err
@@ -171,7 +178,10 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 	if err != nil {
 		return nil, err
 	}
-	return aggregation, aggregation.AddRows(ctx, stream)
+	if err := aggregation.AddRows(ctx, stream); err != nil || projected == nil {
+		return aggregation, err
+	}
+	return aggregation, r.addCoveredRows(ctx, projected, aggregation)
 }
 
 func (r *fragmentRun) applySteps(environment *operator.Environment, source operator.Stream, steps []plan.Step) (operator.Stream, error) {

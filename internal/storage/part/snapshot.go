@@ -1,7 +1,9 @@
 package part
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -98,7 +100,29 @@ type Snapshot struct {
 	Index, RowDigest uint64
 	// ReleasePartition, if not nil, releases the files of Partitions[index] before the others. It is idempotent.
 	ReleasePartition func(index int)
+	// SelectInserts, if not nil, restricts the snapshot to some inserts. It returns a flag for each insert of a file, or nil for all.
+	SelectInserts func(*File) ([]bool, error)
 	// WaitUntilDurable, if not nil, returns once no crash can make a later snapshot of this replica older.
 	// A query calls it before its first output, so that the fsync overlaps the scan.
 	WaitUntilDurable func(context.Context) error
+}
+
+// RestrictInserts makes SelectInserts omit those inserts too that selectInserts omits.
+func (s *Snapshot) RestrictInserts(selectInserts func(*File) ([]bool, error)) {
+	selectEarlier := s.SelectInserts
+	if s.SelectInserts = selectInserts; selectEarlier == nil {
+		return
+	}
+	s.SelectInserts = func(file *File) ([]bool, error) {
+		earlier, earlierError := selectEarlier(file)
+		later, err := selectInserts(file)
+		if err := cmp.Or(earlierError, err); err != nil || earlier == nil {
+			return later, err
+		}
+		both := slices.Clone(earlier)
+		for index, isSelected := range later {
+			both[index] = both[index] && isSelected
+		}
+		return both, nil
+	}
 }

@@ -30,6 +30,8 @@ func alterDefinition(table *schema.Table, command sql.AlterCommand) (bool, error
 			return true, dropColumn(table, *target)
 		}
 		target.Comment = command.Column.Comment
+	case sql.AddProjection, sql.DropProjection, sql.MaterializeProjection:
+		return alterProjections(table, command)
 	case sql.ModifyTTL:
 		table.TTL = sql.FormatExpression(command.TTL)
 	case sql.RemoveTTL:

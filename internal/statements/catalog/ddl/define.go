@@ -74,6 +74,11 @@ func defineTable(statement *sql.CreateTable, source *schema.Table) (*schema.Tabl
 	if statement.TTL != nil {
 		table.TTL = sql.FormatExpression(statement.TTL)
 	}
+	for _, projection := range statement.Projections {
+		if _, err := alterProjections(table, sql.AlterCommand{Kind: sql.AddProjection, Projection: projection}); err != nil {
+			return nil, err
+		}
+	}
 	if err := defineSettings(table, statement.TableSettings); err != nil {
 		return nil, err
 	}
@@ -88,7 +93,7 @@ func inheritDefinition(statement *sql.CreateTable, source *schema.Table) (*sql.C
 		return nil, err
 	}
 	inherited, result := parsed.(*sql.CreateTable), *statement
-	result.Columns = inherited.Columns
+	result.Columns, result.Projections = inherited.Columns, inherited.Projections
 	result.PartitionBy = cmp.Or(result.PartitionBy, inherited.PartitionBy)
 	if result.OrderBy == nil && result.PrimaryKey == nil {
 		result.OrderBy, result.PrimaryKey = inherited.OrderBy, inherited.PrimaryKey

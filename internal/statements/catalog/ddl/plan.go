@@ -19,12 +19,13 @@ const maximumSummaryLength = 1000
 
 // Request is a statement and the inputs that planning it needs.
 type Request struct {
-	Statement     sql.Statement
-	Database      string // Of the session.
-	UUID          string // Random. It identifies the table that the statement creates.
-	ShardCount    int    // Of the cluster.
-	FormatVersion clusterformat.Source
-	DescribeQuery QueryDescriber
+	Statement       sql.Statement
+	Database        string // Of the session.
+	UUID            string // Random. It identifies the table that the statement creates.
+	ShardCount      int    // Of the cluster.
+	FormatVersion   clusterformat.Source
+	CheckProjection ProjectionChecker
+	DescribeQuery   QueryDescriber
 }
 
 // Entry is a planned catalog entry.
@@ -264,7 +265,7 @@ func (p *planner) createTable(statement *sql.CreateTable) error {
 	}
 	definition.UUID, definition.Database, definition.Name, definition.ShardCount = p.UUID, name.Database, name.Name, p.ShardCount
 	p.recordFunctionVersions(definition, &schema.Table{}, true)
-	if err := cmp.Or(validateTable(definition, &schema.Table{}), p.requireKnownFunctions(definition)); err != nil {
+	if err := cmp.Or(validateTable(definition, &schema.Table{}), p.requireKnownFunctions(definition), p.checkProjections(definition)); err != nil {
 		return err
 	}
 	table := &Table{Definition: definition, PassedFenceVersion: 1}
@@ -364,11 +365,11 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 			return err
 		}
 	}
-	return cmp.Or(validateTable(&definition, stored), p.requireKnownFunctions(&definition), p.checkDependentViews(&definition))
+	return cmp.Or(validateTable(&definition, stored), p.requireKnownFunctions(&definition), p.checkProjections(&definition), p.checkDependentViews(&definition))
 }
 
 func (p *planner) describeCommand(altered *schema.Table, command sql.AlterCommand) {
-	argument := command.Column.Name
+	argument := cmp.Or(command.Column.Name, command.Projection.Name)
 	if command.Kind == sql.ModifyTTL {
 		argument = altered.TTL
 	}

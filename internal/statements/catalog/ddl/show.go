@@ -54,6 +54,7 @@ func FormatCreateTable(table *schema.Table, oneLine bool) string {
 	for _, c := range ListVisibleColumns(table) {
 		definitions = append(definitions, formatColumn(c))
 	}
+	definitions = append(definitions, column.MapSlice(table.Projections, formatProjection)...)
 	separator, columns := "\n", "(\n    "+strings.Join(definitions, ",\n    ")+"\n)"
 	if oneLine {
 		separator, columns = " ", "("+strings.Join(definitions, ", ")+")"

@@ -65,22 +65,31 @@ type analyzer struct {
 	selectCount   int
 	joinCount     int
 	subqueryCount int
+	// readsTable and usesProjection cover all pipelines that have been optimized.
+	readsTable, usesProjection bool
+}
+
+func newAnalyzer(ctx context.Context, host Host, options Options, reservation expr.Reservation) *analyzer {
+	return &analyzer{
+		ctx: ctx, host: host, options: options,
+		types: map[string]*column.Type{}, constants: map[string]bool{}, nodes: newNodeTable(), parameters: map[string]bound{},
+		constantColumns: map[string]bool{}, scalarTuples: map[sql.Expression]bool{},
+		reservation: reservation,
+	}
 }
 
 // Analyze plans query. It runs the scalar and IN subqueries through host.
 func Analyze(ctx context.Context, query *sql.Select, host Host, options Options) (*Statement, error) {
-	a := &analyzer{
-		ctx: ctx, host: host, options: options,
-		types: map[string]*column.Type{}, constants: map[string]bool{}, nodes: newNodeTable(), parameters: map[string]bound{},
-		constantColumns: map[string]bool{}, scalarTuples: map[sql.Expression]bool{},
-		reservation: host.GetExpressionOptions().Resources.NewReservation(),
-	}
+	a := newAnalyzer(ctx, host, options, host.GetExpressionOptions().Resources.NewReservation())
 	result, err := a.analyzeUnion(query, &withScope{settings: options.Settings})
 	if err != nil {
 		return nil, err
 	}
 	result.applyLimitSettings(options.Settings)
 	pipeline := a.optimizePipeline(result.pipeline)
+	if options.Settings.RequiresProjection && options.Settings.UseProjections && a.readsTable && !a.usesProjection {
+		return nil, errcode.New(errcode.ProjectionNotUsed, "no projection can answer the query, and force_optimize_projection = 1")
+	}
 	return &Statement{Pipeline: pipeline, Fields: a.getFields(result), HasLimit: markRowsBeforeLimit(pipeline)}, nil
 }
 

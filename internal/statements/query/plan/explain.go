@@ -65,6 +65,12 @@ func (e *explainer) addSource(source Source, depth int) {
 	}
 	columns := formatList(source.Columns, func(c SourceColumn) string { return sql.QuoteName(c.Name) })
 	e.addLine(depth, title+": "+cmp.Or(columns, "no columns"))
+	if read := source.Projection; read != nil {
+		e.addLine(depth+1, "Projection "+sql.QuoteName(read.Name)+" replaces the rows that it covers")
+		if read.Remainder.Expression != nil {
+			e.addLine(depth+1, "Except: "+sql.FormatExpression(read.Remainder.Expression))
+		}
+	}
 	for _, branch := range source.Union {
 		e.addLine(depth+1, "Branch: "+cmp.Or(formatNames(branch.Output), "no columns"))
 		e.addPipeline(branch, depth+2)

@@ -124,7 +124,7 @@ func (b *binder) analyzeTable(table *scopeTable, scope Scope) (*Pipeline, []scop
 	if scope == ThisNode && b.with.settings.ReadScope != settings.ReadScopeReplica {
 		scope = OneReplicaPerShard
 	}
-	planned := &Table{UUID: stored.UUID, Name: table.name, Version: stored.Version, ShardCount: stored.ShardCount}
+	planned := &Table{UUID: stored.UUID, Name: table.name, Version: stored.Version, ShardCount: stored.ShardCount, definition: stored}
 	return b.newSource(Source{Table: planned, Scope: scope}, table, stored.Columns)
 }
 

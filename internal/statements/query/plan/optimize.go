@@ -19,6 +19,7 @@ func (a *analyzer) optimizePipeline(pipeline *Pipeline) *Pipeline {
 	a.pruneColumns(pipeline)
 	if pipeline.Source.Table != nil {
 		replaceDistinct(pipeline.Steps)
+		a.chooseProjection(pipeline)
 	}
 	return pipeline
 }

@@ -50,6 +50,8 @@ type Source struct {
 	Union   []*Pipeline `cbor:"-"` // The Output of each matches Columns by position.
 	Columns []SourceColumn
 	Scope   Scope
+	// Projection, if not nil, can answer the first aggregation of the steps.
+	Projection *ProjectionRead `cbor:",omitempty"`
 }
 
 // Scope says which nodes read a source.
@@ -76,6 +78,8 @@ type Table struct {
 	Name       sql.TableName
 	Version    uint64
 	ShardCount int
+
+	definition *schema.Table
 }
 
 // Numbers is the sequence Start, Start+1, ... It has at most one column.

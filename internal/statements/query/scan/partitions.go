@@ -67,7 +67,7 @@ func (w *worker) pruneByPartitionKey(partition *part.Partition) ([]selectedRange
 // finishTask replaces finished by its subtasks.
 func (s *scanner) finishTask(finished task, subtasks []task) {
 	for index := range subtasks {
-		subtasks[index].partition = finished.partition
+		subtasks[index].partition, subtasks[index].isInsertSelected = finished.partition, finished.isInsertSelected
 	}
 	if finished.partition.pendingTaskCount.Add(int64(len(subtasks)-1)) == 0 {
 		s.releasePartition(finished.partition.index)

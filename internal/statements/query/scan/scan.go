@@ -191,7 +191,7 @@ func (s *scanner) run(ctx context.Context, threadCount int, newConsumer func() o
 				return err
 			}
 			w.subtasks = w.subtasks[:0]
-			if err := w.runTask(ctx, next); err != nil {
+			if err := w.runTask(ctx, &next); err != nil {
 				return s.reportCorruption(next.file, err)
 			}
 			s.Counters.Steps.Add(1)

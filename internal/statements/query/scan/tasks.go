@@ -19,6 +19,8 @@ type task struct {
 	segment       *part.Segment // Set together with granules.
 	granules      []selectedRange
 	shared        *sharedVerdicts // Optional, with granules.
+	// isInsertSelected, if not nil, has a flag for each insert of file.
+	isInsertSelected []bool
 	// undecided holds the conditions that the statistics have not proved true.
 	undecided conditionSet
 }

@@ -69,13 +69,19 @@ func (w *worker) waitForSlot(ctx context.Context) error {
 	return w.slot.Acquire(ctx)
 }
 
-func (w *worker) runTask(ctx context.Context, t task) error {
+func (w *worker) runTask(ctx context.Context, next *task) error {
+	if next.file != nil && next.segment == nil && next.segmentNumber == 0 {
+		if hasRows, err := w.selectInserts(next); !hasRows {
+			return err
+		}
+	}
+	t := *next
 	switch {
 	case t.file == nil:
 		return w.splitPartition(t)
 	case t.granules != nil:
 		return w.readGranules(ctx, t)
-	case t.segmentNumber == 0 && t.undecided == 0 && len(w.output) == 0:
+	case t.segmentNumber == 0 && t.undecided == 0 && len(w.output) == 0 && t.isInsertSelected == nil:
 		return w.emitCount(ctx, t.file.RowCount())
 	case t.segmentNumber == 0:
 		return w.splitFile(t)
@@ -165,7 +171,7 @@ func (w *worker) readGranules(ctx context.Context, t task) error {
 			return err
 		}
 		w.granule.begin(t.segment, granule.index)
-		if err := w.readGranule(granule.undecided, t.shared); err != nil {
+		if err := w.readGranule(granule.undecided, t); err != nil {
 			return err
 		}
 		if err := cmp.Or(w.Counters.AddRows(uint64(t.segment.GetRowCount(granule.index)), w.granule.readBytes), ctx.Err()); err != nil {
@@ -175,8 +181,12 @@ func (w *worker) readGranules(ctx context.Context, t task) error {
 	return nil
 }
 
-func (w *worker) readGranule(undecided conditionSet, shared *sharedVerdicts) error {
-	if shared != nil && undecided.getFirst() == shared.condition {
+func (w *worker) readGranule(undecided conditionSet, t task) error {
+	if t.isInsertSelected != nil {
+		if err := w.keepInserts(t.file, t.isInsertSelected); err != nil || w.granule.block.RowCount == 0 {
+			return err
+		}
+	} else if shared := t.shared; shared != nil && undecided.getFirst() == shared.condition {
 		if err := w.applyShared(shared); err != nil {
 			return err
 		}

@@ -1,0 +1,223 @@
+package plan
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/timezone"
+	"lodestone.example/lodestone.git/internal/sql"
+)
+
+const (
+	hourSeconds = 3600
+	daySeconds  = 24 * hourSeconds
+	// zoneStepSeconds divides the offset of every time zone.
+	zoneStepSeconds = 900
+	// maximumZoneChanges is two for each year of DateTime.
+	maximumZoneChanges = 2 * 136
+)
+
+// periodFunction is a function of a time that is constant within each period of a calendar.
+type periodFunction struct {
+	seconds uint64 // The length of the periods. A function of the date has daySeconds, whatever its own periods are.
+	// isStart says that the result is the start of the period. isOrdered says that it never falls as the time rises.
+	isStart, isOrdered bool
+}
+
+var periodFunctions = func() map[string]periodFunction {
+	functions := map[string]periodFunction{"toMinute": {seconds: 60}, "toHour": {seconds: hourSeconds}}
+	for name, seconds := range map[string]uint64{
+		"toStartOfMinute": 60, "toStartOfFiveMinutes": 300, "toStartOfTenMinutes": 600, "toStartOfFifteenMinutes": 900,
+		"toStartOfHour": hourSeconds, "toStartOfDay": daySeconds, "toDate": daySeconds,
+	} {
+		functions[name] = periodFunction{seconds: seconds, isStart: true, isOrdered: true}
+	}
+	for name := range strings.FieldsSeq("toYYYYMMDD toYYYYMM toYear toStartOfMonth toStartOfQuarter toStartOfYear") {
+		functions[name] = periodFunction{seconds: daySeconds, isOrdered: true}
+	}
+	for name := range strings.FieldsSeq("toMonday toStartOfWeek toQuarter toMonth toDayOfYear toDayOfMonth toDayOfWeek") {
+		functions[name] = periodFunction{seconds: daySeconds}
+	}
+	return functions
+}()
+
+var intervalSeconds = map[string]uint64{
+	"toIntervalSecond": 1, "toIntervalMinute": 60, "toIntervalHour": hourSeconds, "toIntervalDay": daySeconds,
+	"toIntervalWeek": daySeconds, "toIntervalMonth": daySeconds, "toIntervalQuarter": daySeconds, "toIntervalYear": daySeconds,
+}
+
+// periodCall is a periodFunction of a source column. It is zero for another expression.
+type periodCall struct {
+	periodFunction
+	call *sql.Function
+	// usesColumnZone says that the periods follow the calendar of the column's time zone.
+	usesColumnZone bool
+}
+
+func (c periodCall) applyTo(value sql.Expression) sql.Expression {
+	return sql.NewCall(c.call.Name, slices.Concat([]sql.Expression{value}, c.call.Arguments[1:])...)
+}
+
+func (i *inlinedAggregation) parsePeriodCall(e sql.Expression) periodCall {
+	call, ok := e.(*sql.Function)
+	if !ok || len(call.Arguments) == 0 || i.getTimeKind(call.Arguments[0]) == column.KindNothing {
+		return periodCall{}
+	}
+	result, others := periodCall{periodFunction: periodFunctions[call.Name], call: call, usesColumnZone: true}, call.Arguments[1:]
+	if call.Name == "toStartOfInterval" && len(others) > 0 {
+		result.periodFunction, result.usesColumnZone = parseInterval(others[0])
+		others = others[1:]
+	}
+	for _, argument := range others { // A time zone, or the mode of a week.
+		if _, isLiteral := argument.(*sql.Literal); !isLiteral {
+			return periodCall{}
+		}
+		result.usesColumnZone = false
+	}
+	return result
+}
+
+// parseInterval describes toStartOfInterval. Seconds and minutes count from the epoch, and the other units follow the calendar.
+func parseInterval(e sql.Expression) (function periodFunction, followsCalendar bool) {
+	interval, ok := e.(*sql.Function)
+	if !ok || len(interval.Arguments) != 1 {
+		return periodFunction{}, false
+	}
+	var count uint64
+	if literal, ok := interval.Arguments[0].(*sql.Literal); ok {
+		count, _ = literal.Value.(uint64)
+	}
+	seconds := intervalSeconds[interval.Name]
+	if seconds == hourSeconds && count != 1 { // These count from midnight, whatever the offset has become since then.
+		return periodFunction{seconds: zoneStepSeconds}, true
+	}
+	if seconds >= hourSeconds {
+		isStart := count == 1 && (seconds == hourSeconds || interval.Name == "toIntervalDay")
+		return periodFunction{seconds: seconds, isStart: isStart, isOrdered: isStart}, true
+	}
+	seconds *= min(count, math.MaxUint32)
+	return periodFunction{seconds: seconds, isStart: seconds > 0 && zoneStepSeconds%seconds == 0, isOrdered: true}, false
+}
+
+// findTimeKey returns the ordered key of the projection with the shortest periods of timeColumn, or of any column if that
+// is nil. Without one, the index is -1 and the periods are infinite.
+func (m *projectionMatcher) findTimeKey(timeColumn sql.Expression) (keyIndex int, key periodCall) {
+	keyIndex, key.seconds = -1, math.MaxUint64
+	for index, e := range m.projection.inlined.keys {
+		candidate := m.projection.inlined.parsePeriodCall(e)
+		isShorter := candidate.seconds < key.seconds || candidate.seconds == key.seconds && candidate.isStart
+		if candidate.isOrdered && candidate.seconds > 0 && isShorter &&
+			(timeColumn == nil || sql.FormatExpression(candidate.call.Arguments[0]) == sql.FormatExpression(timeColumn)) {
+			keyIndex, key = index, candidate
+		}
+	}
+	return keyIndex, key
+}
+
+// deriveFromTimeKey returns e in terms of a key whose periods lie within those of e, or nil.
+func (m *projectionMatcher) deriveFromTimeKey(e sql.Expression) sql.Expression {
+	coarse := m.query.parsePeriodCall(e)
+	if coarse.seconds == 0 {
+		return nil
+	}
+	index, key := m.findTimeKey(coarse.call.Arguments[0])
+	if !key.isStart || coarse.seconds%key.seconds != 0 || key.seconds > zoneStepSeconds && (!key.usesColumnZone || !coarse.usesColumnZone) {
+		return nil
+	}
+	// The start of the first period can be before the epoch, and a function can return another type for a Date.
+	source, _ := m.query.findColumn(coarse.call.Arguments[0])
+	epoch := newTime(0, source.Type)
+	if key.seconds == hourSeconds && !changesByWholeHours(source.Type.TimeZone) {
+		return nil
+	}
+	if !m.isTrue(sql.NewCall("equals", coarse.applyTo(epoch), coarse.applyTo(key.applyTo(epoch)))) {
+		return nil
+	}
+	if types, err := m.getTypes(coarse.applyTo(epoch), coarse.applyTo(key.applyTo(epoch))); err != nil || !types[0].Equal(types[1]) {
+		return nil
+	}
+	return coarse.applyTo(m.useColumn(index))
+}
+
+// changesByWholeHours reports whether each offset of a zone since 1970 is a whole number of hours, or the zone has only one.
+// Otherwise, the start of an hour can be on another day or in another hour.
+func changesByWholeHours(zone string) bool {
+	location, err := timezone.Load(cmp.Or(zone, "UTC"))
+	if err != nil {
+		return false
+	}
+	isWhole, offsetCount := true, 0
+	for moment := time.Unix(0, 0).In(location); !moment.IsZero() && offsetCount < maximumZoneChanges; _, moment = moment.ZoneBounds() {
+		_, offsetSeconds := moment.Zone()
+		isWhole, offsetCount = isWhole && offsetSeconds%hourSeconds == 0, offsetCount+1
+	}
+	return isWhole || offsetCount == 1
+}
+
+func newTime(value uint64, t *column.Type) sql.Expression {
+	return newCast(&sql.Literal{Value: value}, t.Base())
+}
+
+func (a *analyzer) isTrue(condition sql.Expression) bool {
+	value, ok := a.evaluateInteger(condition)
+	return ok && value != 0
+}
+
+// evaluateInteger returns the value of e as a UInt64, if that is constant and not NULL.
+func (a *analyzer) evaluateInteger(e sql.Expression) (uint64, bool) {
+	constant, err := a.evaluateConstant(sql.NewCall("toUInt64", e), "")
+	if err != nil {
+		return 0, false
+	}
+	return column.GetValues[uint64](constant.Value)[0], true
+}
+
+// timeComparisons describes each comparison of a time with a constant as a lower or upper bound of the half-open range that it selects.
+var timeComparisons = map[string]struct {
+	isLower  bool
+	offset   uint64
+	mirrored string
+}{
+	"greaterOrEquals": {true, 0, "lessOrEquals"}, "greater": {true, 1, "less"},
+	"less": {false, 0, "greater"}, "lessOrEquals": {false, 1, "greaterOrEquals"},
+}
+
+// rewriteTimeBound returns the condition on a time key that selects the periods in which condition holds throughout. It adds the
+// period that contains the bound to the remainders.
+func (m *projectionMatcher) rewriteTimeBound(condition sql.Expression) (sql.Expression, error) {
+	call, ok := condition.(*sql.Function)
+	if !ok || timeComparisons[call.Name].mirrored == "" {
+		return nil, errNotInProjection
+	}
+	comparison, timeColumn, constant := timeComparisons[call.Name], call.Arguments[0], call.Arguments[1]
+	if m.query.getTimeKind(timeColumn) == column.KindNothing {
+		comparison, timeColumn, constant = timeComparisons[comparison.mirrored], constant, timeColumn
+	}
+	index, key := m.findTimeKey(timeColumn)
+	if index < 0 || !isSameOnEveryNode(constant) {
+		return nil, errNotInProjection
+	}
+	source, _ := m.query.findColumn(timeColumn)
+	getPeriod := func(value uint64) sql.Expression { return key.applyTo(newTime(value, source.Type)) }
+	bound, ok := m.evaluateInteger(newCast(constant, source.Type.Base()))
+	// The comparison must see the same value, the bound must not wrap, and neither must the start of the first period.
+	if !ok || !m.isTrue(sql.NewCall("and", sql.NewCall("equals", newTime(bound, source.Type), constant),
+		sql.NewCall("less", constant, newTime(bound+1, source.Type)), sql.NewCall("lessOrEquals", getPeriod(0), getPeriod(bound)))) {
+		return nil, errNotInProjection
+	}
+	bound += comparison.offset
+	isDivided := bound > 0 && m.isTrue(sql.NewCall("equals", getPeriod(bound-1), getPeriod(bound)))
+	if isDivided {
+		m.remainders = append(m.remainders, sql.NewCall("equals", key.applyTo(sql.NewIdentifier(source.Name)), getPeriod(bound)))
+		m.remainderSeconds += key.seconds
+	}
+	operator := "less"
+	if comparison.isLower {
+		operator = map[bool]string{false: "greaterOrEquals", true: "greater"}[isDivided]
+	}
+	return sql.NewCall(operator, m.useColumn(index), getPeriod(bound)), nil
+}

@@ -1,0 +1,224 @@
+package projection
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+const (
+	// roundInterval is the pause between rounds of builds, in which inserts accumulate for the next span.
+	roundInterval = time.Second
+	// maximumRoundDuration ends a round, so that its snapshot does not retain merged parts, and new rows do not wait for old ones.
+	maximumRoundDuration = 5 * time.Second
+	// A partition with fewer uncovered rows and files than these gets no span until it has been unchanged for idleDuration.
+	minimumSpanRows  = part.MaximumGranuleRows
+	minimumSpanFiles = 64
+	idleDuration     = 10 * time.Second
+	// maximumSpanRows bounds a span of several parts.
+	maximumSpanRows = 16 << 20
+	// Spans are combined once that multiplies the largest by minimumCombineGain, and removes minimumCombinedSpans or more.
+	minimumCombinedSpans = 8
+	minimumCombineGain   = 4
+	failureBackoff       = 30 * time.Second
+)
+
+// schedule decides when a partition is built.
+type schedule struct {
+	source               *part.Partition // The version at the last round.
+	changeTime, failTime time.Time
+	failure              error
+}
+
+// Run keeps the caches current until ctx ends.
+func (s *Store) Run(ctx context.Context) {
+	for isPending := true; isPending || wait.Sleep(ctx, roundInterval); {
+		isPending, _ = s.runRound(ctx, func(*plan.Projection) bool { return true }, false)
+	}
+}
+
+// Materialize returns once the cache of a projection has covered every insert that was acknowledged before the call.
+func (s *Store) Materialize(ctx context.Context, projection *plan.Projection) (err error) {
+	for isPending := true; isPending && err == nil; {
+		isPending, err = s.runRound(ctx, func(other *plan.Projection) bool { return other.ID == projection.ID }, true)
+		if errcode.Get(err).IsRetryable() && wait.Sleep(ctx, roundInterval/10) {
+			isPending, err = true, nil
+		}
+	}
+	return err
+}
+
+// runRound builds the selected caches for a while. isPending says that it has left work which is due.
+func (s *Store) runRound(ctx context.Context, isSelected func(*plan.Projection) bool, isForced bool) (isPending bool, err error) {
+	select {
+	case s.buildSlot <- struct{}{}:
+		defer func() { <-s.buildSlot }()
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+	caches, err := s.updateCaches()
+	for _, c := range caches {
+		if !isSelected(c.projection) {
+			continue
+		}
+		hasWork, buildError := s.buildCache(ctx, c, isForced)
+		isPending, err = isPending || hasWork, errors.Join(err, buildError)
+		s.mutex.Lock()
+		if c.failure = ""; buildError != nil {
+			c.failure = buildError.Error()
+		}
+		s.mutex.Unlock()
+	}
+	return isPending && ctx.Err() == nil, cmp.Or(ctx.Err(), err)
+}
+
+// buildCache uses a confirmed snapshot, because a replica that is behind would seem to have lost rows.
+func (s *Store) buildCache(ctx context.Context, c *cache, isForced bool) (isPending bool, err error) {
+	table := c.projection.Source.Table
+	snapshot, err := s.config.OpenSnapshot(ctx, table.UUID, part.ReadOptions{MinimumVersion: table.Version})
+	if err != nil {
+		return false, err
+	}
+	defer snapshot.Release()
+	isPresent := map[string]bool{}
+	for _, partition := range snapshot.Partitions {
+		isPresent[partition.ID] = true
+	}
+	maps.DeleteFunc(c.schedules, func(id string, _ *schedule) bool { return !isPresent[id] })
+	for _, id := range s.listPartitions(c) {
+		if !isPresent[id] {
+			s.replaceChain(c, id, nil)
+		}
+	}
+	startTime := time.Now()
+	for _, partition := range slices.Backward(snapshot.Partitions) {
+		if time.Since(startTime) > maximumRoundDuration || ctx.Err() != nil {
+			return true, err
+		}
+		timing := cmp.Or(c.schedules[partition.ID], &schedule{})
+		if c.schedules[partition.ID] = timing; timing.source != partition {
+			timing.source, timing.changeTime = partition, time.Now()
+		}
+		if isForced || timing.failure == nil || time.Since(timing.failTime) > failureBackoff {
+			var hasWork bool
+			hasWork, timing.failure = s.buildPartition(ctx, c, snapshot, partition, isForced || time.Since(timing.changeTime) > idleDuration)
+			isPending, timing.failTime = isPending || hasWork, time.Now()
+			if timing.failure != nil && ctx.Err() == nil {
+				s.config.Logger.Warn("build a projection", "table", table.Name.String(), "projection", c.projection.Name, "partition", partition.ID, "error", timing.failure)
+			}
+		}
+		if err == nil && timing.failure != nil {
+			err = fmt.Errorf("partition %s: %w", partition.ID, timing.failure)
+		}
+	}
+	return isPending, err
+}
+
+// buildPartition removes the spans that do not match partition, adds one, and combines the last ones.
+func (s *Store) buildPartition(ctx context.Context, c *cache, snapshot *part.Snapshot, partition *part.Partition, isIdle bool) (isPending bool, err error) {
+	acquired := s.acquireChain(c, partition.ID)
+	defer s.releaseSpans(acquired.spans)
+	d := *acquired.divide(partition)
+	spans := slices.Clip(acquired.spans[:d.spanCount])
+	if d.spanCount < len(acquired.spans) {
+		s.replaceChain(c, partition.ID, spans)
+	}
+	name := fileName{partitionID: partition.ID}
+	if len(spans) > 0 {
+		name.start = spans[len(spans)-1].end
+	}
+	if d.uncovered != nil {
+		firstIndex, fileCount := len(partition.Files)-len(d.uncovered.Files), 0
+		for ; fileCount < len(partition.Files) && (fileCount <= firstIndex || name.end.rowCount < name.start.rowCount+maximumSpanRows); fileCount++ {
+			name.end = name.end.add(partition.Files[fileCount].RowCount(), partition.Files[fileCount].GetAttemptIDSum())
+		}
+		if !isIdle && name.end.rowCount-name.start.rowCount < minimumSpanRows && fileCount-firstIndex < minimumSpanFiles {
+			return false, nil
+		}
+		d.uncovered, isPending = selectFiles(partition, partition.Files[firstIndex:fileCount]), fileCount < len(partition.Files)
+		rows := selectRows(snapshot, []*division{&d}, func(d *division) (*part.Partition, []bool) { return d.uncovered, d.isUncovered })
+		added, err := s.writeSpan(ctx, c, name, rows)
+		if err != nil {
+			return false, err
+		}
+		spans = append(spans, added)
+		s.replaceChain(c, partition.ID, spans)
+	}
+	return isPending, s.combineSpans(ctx, c, partition.ID, spans, isIdle)
+}
+
+// combineSpans replaces the last spans by one, if that is worth its cost. Their states must fit into one file, because
+// combining more would need a sort.
+func (s *Store) combineSpans(ctx context.Context, c *cache, partitionID string, spans []*span, isIdle bool) error {
+	first, totalBytes, largestBytes := len(spans), uint64(0), uint64(0)
+	states := s.newStateSnapshot(c, spans)
+	for index := len(spans) - 1; index >= 0 && len(spans) > 1; index-- {
+		sizeBytes := uint64(1)
+		for _, file := range spans[index].listFilesWithRows() {
+			summary, err := file.Summary()
+			if err != nil {
+				states.ReportCorrupt(file, err)
+				return nil
+			}
+			sizeBytes += summary.UncompressedBytes
+		}
+		if totalBytes, largestBytes = totalBytes+sizeBytes, max(largestBytes, sizeBytes); totalBytes > uint64(s.config.FileBytes/2) {
+			break
+		}
+		if count := len(spans) - index; isIdle && count > 1 && 4*totalBytes >= 5*largestBytes || count >= minimumCombinedSpans && totalBytes >= minimumCombineGain*largestBytes {
+			first = index
+		}
+	}
+	if first == len(spans) {
+		return nil
+	}
+	states.Partitions = []*part.Partition{{ID: partitionID}}
+	for _, source := range spans[first:] {
+		states.Partitions[0].Files = append(states.Partitions[0].Files, source.listFilesWithRows()...)
+	}
+	combined, err := s.writeSpan(ctx, c, fileName{partitionID: partitionID, start: spans[first].start, end: spans[len(spans)-1].end}, states)
+	if err == nil {
+		s.replaceChain(c, partitionID, append(spans[:first:first], combined))
+	}
+	return err
+}
+
+// Status describes the cache of one projection on this node.
+type Status struct {
+	FileCount, GroupCount, SizeBytes uint64
+	// UncoveredRowCount is the rows of the table that a query has to aggregate itself.
+	UncoveredRowCount uint64
+	Failure           string // Of the last round of builds, or empty.
+}
+
+// GetStatus compares the cache of a projection with snapshot.
+func (s *Store) GetStatus(projectionID string, snapshot *part.Snapshot) (status Status) {
+	s.mutex.Lock()
+	c := cmp.Or(s.caches[projectionID], &cache{})
+	status.Failure = c.failure
+	s.mutex.Unlock()
+	for _, partition := range snapshot.Partitions {
+		acquired := s.acquireChain(c, partition.ID)
+		for _, file := range partition.Files {
+			status.UncoveredRowCount += file.RowCount()
+		}
+		for _, matching := range acquired.spans[:acquired.divide(partition).spanCount] {
+			status.UncoveredRowCount -= matching.end.rowCount - matching.start.rowCount
+			for _, file := range matching.listFilesWithRows() {
+				summary, _ := file.Summary() // A query reports the damage.
+				status.FileCount, status.GroupCount, status.SizeBytes = status.FileCount+1, status.GroupCount+file.RowCount(), status.SizeBytes+summary.SizeBytes
+			}
+		}
+		s.releaseSpans(acquired.spans)
+	}
+	return status
+}

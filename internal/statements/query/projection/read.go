@@ -1,0 +1,150 @@
+package projection
+
+import (
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// division is one version of a partition, divided at the end of the spans that match it.
+type division struct {
+	source    *part.Partition
+	spanCount int
+	// Each of these is nil if it would have no file.
+	states, covered, uncovered *part.Partition
+	// sharedFile, if not nil, is in both covered and uncovered, because a merge has joined them. isCovered has a flag for each of its inserts.
+	sharedFile             *part.File
+	isCovered, isUncovered []bool
+}
+
+// divide returns the division of source at the last span that ends at one of its prefixes.
+func (c *chain) divide(source *part.Partition) *division {
+	intactCount := slices.IndexFunc(c.spans, func(s *span) bool { return s.isCorrupt.Load() })
+	if intactCount < 0 {
+		intactCount = len(c.spans)
+	}
+	if d := c.lastDivision.Load(); d != nil && d.source == source && d.spanCount <= intactCount {
+		return d
+	}
+	ends := make([]prefix, len(source.Files)+1)
+	for index, file := range source.Files {
+		ends[index+1] = ends[index].add(file.RowCount(), file.GetAttemptIDSum())
+	}
+	d := &division{source: source, spanCount: intactCount}
+	for d.spanCount > 0 && !d.divideFiles(ends, c.spans[d.spanCount-1].end) {
+		d.spanCount--
+	}
+	var stateFiles []*part.File
+	for _, matching := range c.spans[:d.spanCount] {
+		stateFiles = append(stateFiles, matching.listFilesWithRows()...)
+	}
+	d.states = selectFiles(&part.Partition{ID: source.ID}, stateFiles)
+	if d.spanCount == 0 {
+		d.uncovered = source
+	}
+	c.lastDivision.Store(d)
+	return d
+}
+
+// divideFiles divides the source at end, if that is one of its prefixes. ends has the prefix before each file, and after the last.
+func (d *division) divideFiles(ends []prefix, end prefix) bool {
+	files := d.source.Files
+	index := slices.IndexFunc(ends, func(p prefix) bool { return p.rowCount >= end.rowCount })
+	if index < 0 {
+		return false
+	}
+	if ends[index] == end {
+		d.covered, d.uncovered = selectFiles(d.source, files[:index]), selectFiles(d.source, files[index:])
+		return true
+	}
+	var isCovered, isUncovered []bool
+	reached := ends[index-1]
+	err := files[index-1].ScanInserts(func(insert part.Insert) error {
+		isCovered, isUncovered = append(isCovered, reached != end), append(isUncovered, reached == end)
+		if reached != end {
+			reached = reached.add(insert.RowCount, insert.AttemptIDSum)
+		}
+		return nil
+	})
+	if err != nil || reached != end { // The scan of the file reports its damage.
+		return false
+	}
+	d.sharedFile, d.isCovered, d.isUncovered = files[index-1], isCovered, isUncovered
+	d.covered, d.uncovered = selectFiles(d.source, files[:index]), selectFiles(d.source, files[index-1:])
+	return true
+}
+
+// selectFiles returns a partition like source with files, or nil if there are none.
+func selectFiles(source *part.Partition, files []*part.File) *part.Partition {
+	switch len(files) {
+	case 0:
+		return nil
+	case len(source.Files):
+		return source
+	}
+	return &part.Partition{ID: source.ID, Files: files, DeriveBounds: source.DeriveBounds}
+}
+
+// Read is a snapshot of a table, divided by the states that a projection has cached.
+type Read struct {
+	// States has the rows of the projection's StateTable that stand for those of Covered. Uncovered has the other rows of the table.
+	States, Covered, Uncovered *part.Snapshot
+	// Release ends the use of States. The other two are valid as long as the snapshot of the table.
+	Release func()
+}
+
+// OpenRead divides snapshot. It returns nil if this node has no cache for the projection.
+func (s *Store) OpenRead(projectionID string, snapshot *part.Snapshot) *Read {
+	s.mutex.Lock()
+	c := s.caches[projectionID]
+	if c != nil {
+		c.readerCount.Add(1)
+	}
+	s.mutex.Unlock()
+	if c == nil {
+		return nil
+	}
+	var spans []*span
+	var divisions []*division
+	for _, partition := range snapshot.Partitions {
+		acquired := s.acquireChain(c, partition.ID)
+		spans, divisions = append(spans, acquired.spans...), append(divisions, acquired.divide(partition))
+	}
+	read := &Read{
+		States:    s.newStateSnapshot(c, spans),
+		Covered:   selectRows(snapshot, divisions, func(d *division) (*part.Partition, []bool) { return d.covered, d.isCovered }),
+		Uncovered: selectRows(snapshot, divisions, func(d *division) (*part.Partition, []bool) { return d.uncovered, d.isUncovered }),
+		Release:   func() { s.releaseSpans(spans); c.readerCount.Add(-1) },
+	}
+	for _, d := range divisions {
+		if d.states != nil {
+			read.States.Partitions = append(read.States.Partitions, d.states)
+		}
+	}
+	return read
+}
+
+// newStateSnapshot returns a snapshot without partitions, for files of spans.
+func (s *Store) newStateSnapshot(c *cache, spans []*span) *part.Snapshot {
+	return &part.Snapshot{Table: c.projection.StateTable, ReportCorrupt: func(file *part.File, err error) {
+		for _, damaged := range spans {
+			if slices.Contains(damaged.files, file) && !damaged.isCorrupt.Swap(true) {
+				s.config.Logger.Warn("the states of a projection are corrupt, and will be computed again", "error", err)
+			}
+		}
+	}}
+}
+
+// selectRows returns a snapshot with one side of each division. getSide also returns the flags of that side for the shared file.
+func selectRows(source *part.Snapshot, divisions []*division, getSide func(*division) (*part.Partition, []bool)) *part.Snapshot {
+	result := &part.Snapshot{Table: source.Table, Stale: source.Stale, ReportCorrupt: source.ReportCorrupt}
+	flagsByFile := map[*part.File][]bool{}
+	for _, d := range divisions {
+		if partition, flags := getSide(d); partition != nil {
+			result.Partitions, flagsByFile[d.sharedFile] = append(result.Partitions, partition), flags
+		}
+	}
+	result.SelectInserts = source.SelectInserts
+	result.RestrictInserts(func(file *part.File) ([]bool, error) { return flagsByFile[file], nil })
+	return result
+}

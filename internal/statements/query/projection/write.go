@@ -1,0 +1,164 @@
+package projection
+
+import (
+	"time"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/hashtable"
+	"lodestone.example/lodestone.git/internal/sql/aggregate"
+	"lodestone.example/lodestone.git/internal/sql/expr"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
+	"lodestone.example/lodestone.git/internal/statements/query/scan"
+	"lodestone.example/lodestone.git/internal/storage/part"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
+)
+
+// scanLimitBytes bounds the blocks and expressions of a build, besides its states.
+const scanLimitBytes = 256 << 20
+
+// spanWriter aggregates the input of one span, and writes a file whenever the states reach Config.FileBytes.
+type spanWriter struct {
+	*Store
+	cache        *cache
+	worker *scheduler.Worker
+	name         fileName
+	keys         *hashtable.Table
+	accumulators []aggregate.Accumulator
+	hasInput     bool     // Since the last file.
+	rowCounts    []uint64 // Of the files that have been written.
+}
+
+// writeSpan returns a span without references. input has rows of the table, or states of the projection.
+func (s *Store) writeSpan(ctx context.Context, c *cache, name fileName, input *part.Snapshot) (*span, error) {
+	name.buildID = max(rand.Uint64(), 1)
+	w := &spanWriter{Store: s, cache: c, name: name}
+	w.worker = scheduler.Default.NewTask(scheduler.Merge, time.Now()).NewWorker()
+	defer w.worker.Release()
+	w.resetGroups()
+	err := operator.CatchPanic(func() error {
+		if err := w.addInput(ctx, input); err != nil || !w.hasInput && w.rowCounts != nil {
+			return err
+		}
+		return w.writeFile()
+	})
+	result := &span{start: name.start, end: name.end, referenceCount: 1}
+	for index, rowCount := range w.rowCounts {
+		name.index, name.fileCount, name.rowCount = index, len(w.rowCounts), rowCount
+		result.files = append(result.files, s.newFile(c.directory, name))
+		if err == nil {
+			err = s.config.FS.Rename(w.getTemporaryPath(index), result.files[index].Path())
+		}
+		if err != nil {
+			_ = s.config.FS.Remove(w.getTemporaryPath(index)) // The next start removes what remains.
+		}
+	}
+	if err != nil {
+		s.releaseSpans([]*span{result})
+		return nil, err
+	}
+	result.referenceCount = 0
+	return result, nil
+}
+
+func (w *spanWriter) getTemporaryPath(index int) string {
+	return w.config.FS.PathJoin(w.cache.directory, fmt.Sprintf("%x_%d.tmp", w.name.buildID, index))
+}
+
+func (w *spanWriter) resetGroups() {
+	projection := w.cache.projection
+	var keyTypes []*column.Type
+	for _, key := range projection.StateTable.Columns[:len(projection.Aggregate.Keys)] {
+		keyTypes = append(keyTypes, key.Type)
+	}
+	w.keys, w.hasInput = hashtable.New(keyTypes), false
+	w.accumulators = column.MapSlice(projection.Functions, func(f *aggregate.Function) aggregate.Accumulator { return f.NewAccumulator() })
+}
+
+// addInput uses one thread, which aggregates several times the rows that a node can insert.
+func (w *spanWriter) addInput(ctx context.Context, input *part.Snapshot) error {
+	projection := w.cache.projection
+	environment := operator.NewEnvironment(ctx, 1, operator.NewMemory(nil, "the build of a projection", scanLimitBytes), expr.Options{})
+	request := scan.Request{Snapshot: input, Columns: projection.Source.Columns, Counters: &scan.Counters{}}
+	steps, names := projection.RowSteps, slices.Clone(projection.Aggregate.Keys)
+	for _, call := range projection.Aggregate.Calls {
+		names = append(names, call.Arguments...)
+	}
+	hasStates := input.Table == projection.StateTable
+	if hasStates {
+		request.Columns, steps, names = nil, nil, nil
+		for _, stored := range input.Table.Columns {
+			request.Columns = append(request.Columns, plan.SourceColumn{Field: column.Field{Name: stored.Name, Type: stored.Type}, ID: stored.ID})
+			names = append(names, stored.Name)
+		}
+	}
+	request.Output = column.MapSlice(request.Columns, func(c plan.SourceColumn) string { return c.Name })
+	stream, err := scan.NewStream(environment, request)
+	if err == nil {
+		stream, err = environment.Apply(stream, steps)
+	}
+	if err != nil {
+		return err
+	}
+	return stream.Select(names).RunSerial(ctx, func(block *column.Block) error {
+		if err := w.worker.Acquire(ctx); err != nil {
+			return err
+		}
+		return w.addBlock(block, hasStates)
+	})
+}
+
+// addBlock takes the keys, and then the state or the arguments of each call.
+func (w *spanWriter) addBlock(block *column.Block, hasStates bool) error {
+	step := w.cache.projection.Aggregate
+	groups, values := w.keys.Insert(block.Vectors[:len(step.Keys)], block.RowCount), block.Vectors[len(step.Keys):]
+	sizeBytes := w.keys.SizeBytes()
+	for index, accumulator := range w.accumulators {
+		accumulator.Grow(w.keys.Len())
+		if !hasStates {
+			argumentCount := len(step.Calls[index].Arguments)
+			accumulator.Add(groups, values[:argumentCount])
+			values = values[argumentCount:]
+		} else if err := accumulator.MergeStates(groups.GetRowIDs(), values[index]); err != nil {
+			return err
+		}
+		sizeBytes += accumulator.SizeBytes()
+	}
+	if w.hasInput = true; sizeBytes < w.config.FileBytes {
+		return nil
+	}
+	return w.writeFile()
+}
+
+func (w *spanWriter) writeFile() (err error) {
+	var data []byte
+	states := &column.Block{}
+	if w.hasInput {
+		ids := column.FillSequence(nil, w.keys.Len())
+		states.RowCount, states.Vectors = len(ids), w.keys.GatherKeys(ids)
+		for _, accumulator := range w.accumulators {
+			states.Vectors = append(states.Vectors, accumulator.GatherStates(ids))
+		}
+		w.resetGroups()
+		inserts := []part.Insert{{RowCount: uint64(len(ids)), AttemptIDSum: w.name.buildID}}
+		if data, err = part.Build(nil, part.Identity{Table: w.cache.projection.StateTable, PartitionID: w.name.partitionID, Inserts: inserts}, states); err != nil {
+			return err
+		}
+	}
+	w.worker.Release()
+	file, err := w.config.FS.Create(w.getTemporaryPath(len(w.rowCounts)), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	w.rowCounts, file = append(w.rowCounts, uint64(states.RowCount)), w.config.ApplyDiskReserve(file)
+	_, err = file.Write(data)
+	// Without the sync, a power loss could leave a name with damaged content, which would fail a query once.
+	return errors.Join(err, file.Sync(), file.Close())
+}
