@@ -115,6 +115,7 @@ func registerTableFlags(set *pflag.FlagSet, options *drill.Options) {
 	set.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the generated rows, the same in all phases; a local drill picks a random one")
 	set.Float64Var(&options.LateFraction, "late-fraction", options.LateFraction, "share of the live and backlog rows that are late; the table then has hourly partitions")
 	set.IntVar(&options.LateHours, "late-hours", options.LateHours, "number of past hours into which the late rows fall")
+	set.BoolVar(&options.HasRollup, "rollup", options.HasRollup, "add a projection by campaign and minute, which the clock and the check include")
 	set.DurationVar(&options.Timeout, "timeout", options.Timeout, "limit on the retries of a statement and on each wait")
 }
 

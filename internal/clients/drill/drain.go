@@ -261,6 +261,9 @@ func (s *shardLoad) waitUntilCurrent(ctx context.Context) error {
 		if err := node.waitForSync(ctx, options); err != nil {
 			return err
 		}
+		if err := node.waitForRollup(ctx, options); err != nil {
+			return err
+		}
 		return waitUntil(ctx, options.Timeout, func() (bool, error) {
 			summary, err := node.summarizeParts(ctx, options, options.getPartitionStart(s.load.startTime), 0)
 			var latePartCount, largestLateCount int64

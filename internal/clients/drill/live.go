@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -91,6 +92,8 @@ func (l *load) runDashboardQuery(ctx context.Context, index int, scheduledTime t
 	statement := workload.BuildTrafficQuery(table, scheduledTime.Add(-backlogDuration), scheduledTime)
 	if index%2 == 1 {
 		statement = workload.BuildCampaignQuery(table, getDay(scheduledTime, 6))
+	} else if l.options.HasRollup {
+		statement = workload.BuildCampaignPanelQuery(table, rand.Uint32(), scheduledTime.Add(-backlogDuration), scheduledTime)
 	}
 	policy := client.RetryPolicy{Timeout: l.options.Timeout, AttemptTimeout: l.options.AttemptTimeout}
 	isDraining := l.isClockRunning.Load()

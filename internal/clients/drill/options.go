@@ -76,6 +76,8 @@ type Options struct {
 	LiveRowsPerSecond int     `json:"live_rows_per_second"`
 	LiveBatchRows     int     `json:"live_batch_rows"`
 	QueriesPerSecond  float64 `json:"queries_per_second"` // For the whole cluster.
+	// HasRollup adds a projection by campaign and minute, which the clock and the check include. The traffic panel then shows one campaign.
+	HasRollup bool `json:"has_rollup,omitempty"`
 	// SecondTable adds small inserts into a table that a wipe does not damage.
 	SecondTable bool `json:"second_table"`
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"lodestone.example/lodestone.git/internal/clients/workload"
 )
 
 // The drill's partitions, in days before today. All are within the table's TTL of 90 days.
@@ -30,6 +32,9 @@ func SetUp(ctx context.Context, target *Target, options Options) error {
 		return err
 	}
 	statements := options.listSchemaStatements()
+	if options.HasRollup {
+		statements = append(statements, workload.BuildAddRollup(options.getTable()))
+	}
 	for age := 1; age <= seedDayCount && options.SeedParts > 0; age++ {
 		statements = append(statements, options.buildMergeControl("STOP", getDay(time.Now(), age)))
 	}

@@ -124,7 +124,7 @@ func (v *verifier) verifyReplica(ctx context.Context, node *Node, expected []Sen
 			report.Verified.RowCount += checksum.RowCount
 		}
 	})
-	return checksums, verifyColumns(ctx, node, v.record, v.reporter)
+	return checksums, errors.Join(verifyColumns(ctx, node, v.record, v.reporter), v.verifyRollup(ctx, node))
 }
 
 // computeChecksums returns the recorded batches for which isSelected holds. It generates those that can be present again.

@@ -163,10 +163,7 @@ func (g *Generator) fillPlacements(source random) {
 	creatives, publishers := resizeValues[uint32](g.block, CreativeID), resizeValues[uint32](g.block, PublisherID)
 	for row := range advertisers {
 		value := source.next()
-		// The prime multiplier spreads the frequent campaigns over the advertisers.
-		slot := (campaignRanks.sample(uint32(value))*7919 + LargestAdvertiser*10 + LargestCampaign%10) % campaignCount
-		advertisers[row] = slot / 10
-		campaigns[row] = slot/10*100 + slot%10
+		advertisers[row], campaigns[row] = sampleCampaign(uint32(value))
 		creatives[row] = campaigns[row]*8 + uint32(value)%8
 		publishers[row] = publisherRanks.sample(uint32(value>>32)) + 1
 	}
@@ -266,4 +263,10 @@ func formatHexDigits(value uint64) uint64 {
 	nibbles := value & (0x0f * ones)
 	letters := (nibbles + 6*ones) >> 4 & ones
 	return nibbles + '0'*ones + letters*('a'-'0'-10)
+}
+
+func sampleCampaign(random uint32) (advertiser, campaign uint32) {
+	// The prime multiplier spreads the frequent campaigns over the advertisers.
+	slot := (campaignRanks.sample(random)*7919 + LargestAdvertiser*10 + LargestCampaign%10) % campaignCount
+	return slot / 10, slot/10*100 + slot%10
 }

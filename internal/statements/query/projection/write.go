@@ -1,24 +1,24 @@
 package projection
 
 import (
-	"time"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/hashtable"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/sql/aggregate"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 	"lodestone.example/lodestone.git/internal/statements/query/scan"
 	"lodestone.example/lodestone.git/internal/storage/part"
-	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 )
 
 // scanLimitBytes bounds the blocks and expressions of a build, besides its states.
@@ -28,7 +28,7 @@ const scanLimitBytes = 256 << 20
 type spanWriter struct {
 	*Store
 	cache        *cache
-	worker *scheduler.Worker
+	worker       *scheduler.Worker
 	name         fileName
 	keys         *hashtable.Table
 	accumulators []aggregate.Accumulator
