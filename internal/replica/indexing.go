@@ -70,7 +70,9 @@ func (g *group) inspectFiles(ctx context.Context, request *replication.IndexRequ
 		var clockSeconds uint64
 		for _, insert := range inserts {
 			inspection.Versions[index], clockSeconds = max(inspection.Versions[index], insert.TableVersion), max(clockSeconds, insert.ClockSeconds)
-			order.Add(file, getTiming(insert))
+			if order.Add(file, getTiming(insert)); request.NeedsRepeated {
+				inspection.AddBatch(index, insert.Stream)
+			}
 		}
 		if request.NeedsRepeated && clockSeconds != 0 && file.Position().Compare(clockPosition) > 0 {
 			inspection.ClockSeconds, clockPosition = max(request.Clock.Seconds, clockSeconds), file.Position()

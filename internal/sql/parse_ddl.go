@@ -205,7 +205,8 @@ func (p *parser) parseAlter() *AlterTable {
 
 func (p *parser) parseAlterCommand() AlterCommand {
 	command := AlterCommand{Kind: acceptAny(p, AddColumn, DropColumn, CommentColumn, ModifyTTL, RemoveTTL, ModifyComment,
-		DropPartition, DetachPartition, AttachPartition, Freeze, Unfreeze, AttachBackup, AddProjection, DropProjection, MaterializeProjection)}
+		DropPartition, DetachPartition, AttachPartition, Freeze, Unfreeze, AttachBackup, AddProjection, DropProjection, MaterializeProjection,
+		MoveStream, SkipStream, ResumeStreams)}
 	switch command.Kind {
 	case AddProjection, DropProjection, MaterializeProjection:
 		p.parseProjectionCommand(&command)
@@ -223,7 +224,9 @@ func (p *parser) parseAlterCommand() AlterCommand {
 		}
 	case ModifyTTL:
 		command.TTL = p.parseTTL()
-	case RemoveTTL:
+	case RemoveTTL, ResumeStreams:
+	case MoveStream, SkipStream:
+		p.parseStreamTarget(&command)
 	case AttachBackup:
 		command.BackupName = p.parseString()
 		if p.token.is("PARTITION") {

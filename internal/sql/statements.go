@@ -105,6 +105,8 @@ type AlterCommand struct {
 	LoadedPartitions []Partition          // AttachBackup.
 	Projection       ProjectionDefinition // Only AddProjection sets more than its Name.
 	BackupName       string               // Freeze, Unfreeze and AttachBackup.
+	Stream           string               // MoveStream and SkipStream.
+	Target           uint64               // The shard of MoveStream, or the offset of SkipStream.
 }
 
 // AlterTable is ALTER TABLE.

@@ -23,7 +23,7 @@ type insertRun struct {
 	decisions  *insertion.Insertion
 	retryCount int
 	build      func([]insertion.Selection) []builtPart
-	// isCanceled, if not nil, reports that the process of the run has ended.
+	// isCanceled, if not nil, reports that the process of the run, a salvage, has ended.
 	isCanceled func() bool
 	// observe gets each attempt whose commit was answered, and finish the last reply.
 	observe func(*attempt)
@@ -51,6 +51,7 @@ func (r *insertRun) startAttempt() {
 			return
 		}
 		a.leader, a.reservedAt, a.reservation = leader, leader.applied, grant
+		r.oracle.isReplay[grant.Ticket] = r.isCanceled != nil
 		selections := r.decisions.Select(grant)
 		if selections != nil {
 			a.parts = r.build(selections)

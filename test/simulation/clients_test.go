@@ -74,6 +74,10 @@ func (g *group) sendInsert() {
 			continue
 		}
 		retry := *earlier[len(earlier)-1-g.random.IntN(min(len(earlier), pick(g.random, 3, len(earlier))))]
+		if !retry.stream.IsZero() { // Like a late retry, it can go to a shard from which the stream has moved.
+			combined = append(combined, &retry)
+			continue
+		}
 		if retry.window == (manifest.Window{}) && g.chance(0.05) {
 			retry.content++
 		}
@@ -92,6 +96,10 @@ func (g *group) sendInsert() {
 
 // startInserts saves inserts, which were planned at tableVersion, as one entry.
 func (g *group) startInserts(inserts []*insert, tableVersion uint64, retryCount int, finish func(replication.Reply)) {
+	g.startInsertsWithResults(inserts, tableVersion, retryCount, func(reply replication.Reply, _ *insertion.Insertion) { finish(reply) })
+}
+
+func (g *group) startInsertsWithResults(inserts []*insert, tableVersion uint64, retryCount int, finish func(replication.Reply, *insertion.Insertion)) {
 	var blocks []manifest.Block
 	for _, i := range inserts {
 		blocks = append(blocks, i.getBlock())
@@ -112,7 +120,7 @@ func (g *group) startInserts(inserts []*insert, tableVersion uint64, retryCount 
 			g.oracle.observeRefusal(built)
 		}
 		g.clients.runningCount--
-		finish(reply)
+		finish(reply, run.decisions)
 	}
 	g.clients.runningCount++
 	run.startAttempt()

@@ -50,6 +50,7 @@ func (w *world) converge() {
 		return g.findDivergence()
 	})
 	w.attachPartitions()
+	w.drainStreams()
 	w.releaseTickets()
 	w.waitUntil(w.now+convergenceTimeout, func(g *group) string {
 		if g.clients.runningCount > 0 {

@@ -92,6 +92,14 @@ type model struct {
 	forcedIndex            uint64 // Of the last forced epoch start that can have lost committed entries.
 	isUncertain, isRebuilt bool
 	hasAdoptedParts        bool // The history was derived from at least one part file.
+
+	// consumers holds the batch that has consumed each offset, and removed the shares of batches that DDL or the TTL has dropped.
+	consumers map[offsetKey]schema.OffsetRange
+	removed   []loggedShare
+	// mayLackEntries holds from forcedIndex until the catalog is confirmed.
+	mayLackEntries bool
+	// pausedVersion, if not 0, is the table version after which RESUME STREAMS must precede the next batch of a producer.
+	pausedVersion uint64
 }
 
 func (m *model) iterateShares(yield func(*loggedShare) bool) {
@@ -170,7 +178,7 @@ func (o *oracle) applyEntry(previous *model, entry *manifest.Entry) *model {
 	case entry.EpochStart != nil:
 		m.isUncertain = m.isUncertain || entry.EpochStart.IsUncertain
 		if entry.EpochStart.AssumedLost != 0 && entry.EpochStart.IsUncertain {
-			m.forcedIndex = entry.Position.Index
+			m.forcedIndex, m.mayLackEntries = entry.Position.Index, true
 		}
 	case entry.Insert != nil:
 		o.applyInsert(m, entry)
@@ -198,6 +206,9 @@ func (o *oracle) applyInsert(m *model, entry *manifest.Entry) {
 	for _, block := range entry.Insert.Blocks {
 		if isReplayed[block.ID] = block.IsReplayed; !block.IsReplayed {
 			m.clock.Count++
+		}
+		if !block.Stream.IsZero() {
+			o.consumeOffsets(m, entry, block)
 		}
 	}
 	for _, part := range entry.Insert.Parts {
@@ -241,10 +252,13 @@ func (o *oracle) applyChange(m *model, entry *manifest.Entry) {
 	if change.PreviousVersion != m.version || change.Version < m.version {
 		o.fail("the change from version %d to %d was logged at version %d", change.PreviousVersion, change.Version, m.version)
 	}
+	if o.applyStreamChange(m, change); change.Consumed != nil {
+		return
+	}
 	for index, id := range partitions {
 		for _, operation := range change.Operations {
 			if operation.Partition == "" || operation.Partition == id {
-				o.applyOperation(&m.partitions[index], operation, entry.Position.Index)
+				o.applyOperation(m, &m.partitions[index], operation, entry.Position.Index)
 			}
 		}
 	}
@@ -261,12 +275,13 @@ func (o *oracle) applyChange(m *model, entry *manifest.Entry) {
 	}
 }
 
-func (o *oracle) applyOperation(partition *modelPartition, operation manifest.PartitionOperation, index uint64) {
+func (o *oracle) applyOperation(m *model, partition *modelPartition, operation manifest.PartitionOperation, index uint64) {
 	switch operation.Kind {
 	case manifest.DropPartition:
 		o.recordCoverage("drop")
 		start := sort.Search(len(partition.parts), func(offset int) bool { return partition.parts[offset].minIndex > partition.detachedThrough })
 		for _, s := range partition.replaceParts(start, len(partition.parts)) {
+			m.addRemoved(s)
 			if isDropped, _ := o.catalog.committed.getRowState(s.share, operation.Version); !isDropped && !o.catalog.isUndetermined(s.share) {
 				o.fail("the drop of version %d removes %s", operation.Version, s.share)
 			}
@@ -289,6 +304,7 @@ func (o *oracle) applyTTLDrop(m *model, expired manifest.Range) {
 		if !o.catalog.committed.hasTTL(m.version) && !o.catalog.loss.isAmbiguous(m.version) || s.insert.expiresAt > o.getAgreedTime() {
 			o.fail("the TTL removes %s, which has not expired at version %d", s.share, m.version)
 		}
+		m.addRemoved(s)
 		o.recordCoverage("expired row")
 		o.getRow(s.key).isExpired = true
 	}

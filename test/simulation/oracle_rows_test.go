@@ -74,6 +74,10 @@ func (o *oracle) observeAttempt(inserts []*insert, decisions *insertion.Insertio
 		o.fail("an insert that was planned at version %d was saved after the columns changed at version %d", reserve.TableVersion, fence)
 	}
 	for index, i := range inserts {
+		if !i.stream.IsZero() {
+			o.checkBatchResult(i, decisions.GetResult(index), a)
+			continue
+		}
 		id := i.getBlock().ID
 		verdict := a.reservation.Verdicts[slices.IndexFunc(reserve.Blocks, func(block manifest.Block) bool { return block.ID == id })]
 		o.checkResult(i, decisions.GetResult(index), verdict.Generation, a)
@@ -147,7 +151,7 @@ func (o *oracle) checkReplay(replayed *share, result insertion.Result, a *attemp
 	case result.Kind == insertion.Conflict:
 		o.checkConflict(replayed.insert, shares, a)
 		o.getRow(replayed.key).isUndecidable = true
-	case result.Kind == insertion.Undecided:
+	case result.Kind == insertion.Undecided || result.Kind == insertion.RefusedRange:
 	case index >= 0:
 		if row := o.getRow(replayed.key); shares[index].partition != replayed.partition {
 			row.movedTo = append(row.movedTo, shares[index].share)
@@ -202,7 +206,7 @@ func (o *oracle) checkRows() {
 		for _, s := range row.acknowledged {
 			switch {
 			case isPresent[key] || row.isExpired || o.isDropped(s) || slices.ContainsFunc(row.movedTo, o.isDropped):
-			case row.isSetAside || o.catalog.isUndetermined(s):
+			case row.isSetAside || o.catalog.isUndetermined(s) || o.isResent(s):
 			case o.isDestroyed(s) && o.mayDestroyRows():
 				o.recordCoverage("row given up")
 			default:

@@ -20,6 +20,7 @@ type oracle struct {
 	processes map[manifest.ProcessID]*processFacts
 	contents  map[uint64][]insertRecord // Of each file that was built, by its attempt ID sum.
 	rows      map[rowKey]*rowFacts
+	isReplay  map[manifest.Ticket]bool // A salvage has reserved it.
 
 	// final is the applied history with the highest position, and acknowledged the highest that a client has learned.
 	final, acknowledged *history
@@ -62,6 +63,7 @@ func newOracle(g *group) *oracle {
 	return &oracle{
 		group: g, histories: map[historyKey]*history{{}: root}, positions: map[manifest.Position]*history{}, final: root, acknowledged: root,
 		processes: map[manifest.ProcessID]*processFacts{}, contents: map[uint64][]insertRecord{}, rows: map[rowKey]*rowFacts{},
+		isReplay: map[manifest.Ticket]bool{},
 	}
 }
 

@@ -6,6 +6,7 @@ type profile struct {
 	shardCounts []int // Nil means one shard.
 	hasVoters   bool  // The nodes are the voters of the catalog.
 	isScripted  bool
+	hasStreams  bool // Producers send streams, and an operator moves, skips and resumes them.
 
 	// Faults of etcd. A rollback is a snapshot restore or keys that are copied back. A silent one is a copy of etcd's
 	// data directories, which no stamp reveals.

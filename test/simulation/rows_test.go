@@ -7,8 +7,10 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/identity"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
+	"lodestone.example/lodestone.git/internal/protocol/stream"
 )
 
 const partitionCount = 4
@@ -32,6 +34,7 @@ type insert struct {
 	// shift moves every row set to a later partition, as a default of now() does on a retry.
 	shift     int
 	expiresAt time.Duration // Since startTime.
+	stream    schema.StreamRange
 }
 
 func (i *insert) getPartition(rowSet int) string {
@@ -48,6 +51,9 @@ func (i *insert) getBlock() manifest.Block {
 	if i.window != (manifest.Window{}) {
 		block.ContentHash = schema.ContentHash(manifest.HashBytes([]byte(name)))
 		block.ID = schema.MakeContentID(block.ContentHash)
+	}
+	if block.Stream = i.stream; !i.stream.IsZero() {
+		block.ID = stream.MakeBlockID(i.stream)
 	}
 	block.PartitionCount = uint32(len(partitionIDs))
 	block.PartitionSetHash = manifest.HashPartitionSet(partitionIDs)
@@ -111,6 +117,9 @@ func describePart(records []insertRecord) manifest.NewPart {
 
 func (f namedFile) readInserts() *replay.File {
 	file := &replay.File{Name: f.name, Partition: f.records[0].partition}
+	if named, isPart := inventory.ParseFileName(f.name); isPart {
+		file.Epoch, file.MaxIndex = named.Epoch, named.Max
+	}
 	for _, record := range f.records {
 		file.Inserts = append(file.Inserts, replay.Insert{Block: record.block, RowCount: record.rowCount, TableVersion: record.tableVersion})
 	}

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -102,7 +101,7 @@ func (r *salvageRun) keepFile(file *replay.File, reason replay.Reason) {
 
 func (r *salvageRun) holdFiles(files []*replay.File, reason replay.Reason) {
 	for _, file := range files {
-		r.reasons[file] = cmp.Or(r.reasons[file], reason)
+		r.reasons[file] = r.reasons[file].Join(reason)
 	}
 }
 
@@ -115,7 +114,7 @@ func (r *salvageRun) replayBatches(batches []replay.Batch, finish func()) {
 	batch, isWithheld := batches[0], map[int]bool{}
 	blocks := slices.Clone(batch.Blocks)
 	for index := range blocks {
-		blocks[index].IsReplayed = batch.IsReplayed(index)
+		blocks[index] = batch.OfferBlock(index)
 	}
 	run := &insertRun{group: r.group, decisions: insertion.New(blocks, r.history.Table.Version, true)}
 	run.isCanceled = func() bool { return r.process != r.owner }
@@ -138,6 +137,10 @@ func (r *salvageRun) replayBatches(batches []replay.Batch, finish func()) {
 		for index := 0; index < len(batch.Blocks) && a.reply.Outcome == replication.Done; index++ {
 			if result := run.decisions.GetResult(index); result.Kind == insertion.Conflict || result.Kind == insertion.Moved {
 				r.holdFiles(batch.Sources[index], replay.Conflict)
+			} else if result.Kind == insertion.RefusedRange {
+				if result.Range.Cause != manifest.UndecidedRange {
+					r.holdFiles(batch.Sources[index], replay.GetRangeReason(result.Range))
+				}
 			} else if decision := replay.ClassifyInsert(batch.GetSavedCandidate(index, result.DetachedPartition), r.history); decision.Action == replay.Hold {
 				r.holdFiles(batch.Sources[index], decision.Reason)
 			}
@@ -151,7 +154,8 @@ func (r *salvageRun) replayBatches(batches []replay.Batch, finish func()) {
 	run.finish = func(reply replication.Reply) {
 		isDone := reply.Outcome == replication.Done
 		for index := range batch.Blocks {
-			isDone = isDone && run.decisions.GetResult(index).Kind != insertion.Undecided
+			result := run.decisions.GetResult(index)
+			isDone = isDone && result.Kind != insertion.Undecided && result.Range.Cause != manifest.UndecidedRange
 		}
 		if r.lastPosition = reply.Position; isDone {
 			r.enqueueEvent(r.owner, r.getLatency(), func() { r.replayBatches(batches[1:], finish) })
@@ -219,7 +223,7 @@ func (r *salvageRun) finishSalvage() {
 // removeHeldFiles follows resolveHeldFiles. An operator keeps only the files that wait for ATTACH PARTITION, and sends conflicting rows again.
 func (r *salvageRun) removeHeldFiles() {
 	for _, file := range r.files {
-		if reason := r.reasons[file]; reason == replay.Detached || reason != "" && !r.isCommand {
+		if reason := r.reasons[file]; reason == replay.Detached || reason == replay.Paused || reason.IsHeld() && !r.isCommand {
 			delete(r.contents, file.Name)
 		}
 		for _, record := range r.contents[file.Name] {

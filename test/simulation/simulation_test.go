@@ -29,7 +29,10 @@ var requiredOccurrences = []string{
 
 func newSchedule(seed uint64) *world { return newWorld(seed, profiles[seed%uint64(len(profiles))]) }
 
-func TestSchedules(t *testing.T) {
+func TestSchedules(t *testing.T) { runSchedules(t, newSchedule, *scheduleCount, requiredOccurrences) }
+
+// runSchedules runs count schedules from -first-seed. With -schedules of 1,000 or more they must reach requiredOccurrences.
+func runSchedules(t *testing.T, newSchedule func(seed uint64) *world, count uint64, requiredOccurrences []string) {
 	if *isTraced {
 		if failure := newSchedule(*firstSeed).run(); failure != "" {
 			t.Fatal(failure)
@@ -44,7 +47,7 @@ func TestSchedules(t *testing.T) {
 	coverage := map[string]int{}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for offset := nextOffset.Add(1) - 1; offset < *scheduleCount && failureCount.Load() < *maxFailures; offset = nextOffset.Add(1) - 1 {
+			for offset := nextOffset.Add(1) - 1; offset < count && failureCount.Load() < *maxFailures; offset = nextOffset.Add(1) - 1 {
 				w := newSchedule(*firstSeed + offset)
 				if failure := w.run(); failure != "" {
 					failureCount.Add(1)
@@ -59,7 +62,7 @@ func TestSchedules(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	t.Logf("occurrences in %d schedules: %v", *scheduleCount, coverage)
+	t.Logf("occurrences in %d schedules: %v", count, coverage)
 	for _, occurrence := range requiredOccurrences {
 		if coverage[occurrence] == 0 && *scheduleCount >= 1000 && !t.Failed() {
 			t.Errorf("no schedule reached %q", occurrence)

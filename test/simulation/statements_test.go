@@ -23,6 +23,7 @@ const (
 	changesColumns
 	setsTTL
 	removesTTL
+	resumesStreams
 )
 
 var effects = map[string]effect{

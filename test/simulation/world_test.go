@@ -228,6 +228,9 @@ func (w *world) runSchedule() {
 	repeatInAnyGroup((*group).runMaintenance, time.Second)
 	repeatInAnyGroup((*group).injectBurst, 300*time.Millisecond, 800*time.Millisecond, 2*time.Second)
 	w.repeatDuringFaults(pick(w.random, 500*time.Millisecond, 2*time.Second, 10*time.Second), w.sendStatement)
+	if w.profile.hasStreams {
+		w.startStreams()
+	}
 	w.runFor(pick(w.random, 5*time.Second, 12*time.Second, 25*time.Second))
 	w.stopFaults()
 	w.converge()

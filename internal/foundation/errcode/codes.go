@@ -50,6 +50,7 @@ const (
 	NotAnAggregate                   Code = 215
 	NoSuchDataPart                   Code = 232
 	NoReplicaHasPart                 Code = 234
+	DuplicateDataPart                Code = 235
 	MemoryLimitExceeded              Code = 241
 	TableIsReadOnly                  Code = 242
 	NotEnoughSpace                   Code = 243
@@ -132,6 +133,7 @@ var descriptions = map[Code]struct {
 	NotAnAggregate:                   {"NOT_AN_AGGREGATE", http.StatusBadRequest},
 	NoSuchDataPart:                   {"NO_SUCH_DATA_PART", http.StatusBadRequest},
 	NoReplicaHasPart:                 {"NO_REPLICA_HAS_PART", http.StatusServiceUnavailable},
+	DuplicateDataPart:                {"DUPLICATE_DATA_PART", http.StatusConflict},
 	MemoryLimitExceeded:              {"MEMORY_LIMIT_EXCEEDED", http.StatusServiceUnavailable},
 	TableIsReadOnly:                  {"TABLE_IS_READ_ONLY", http.StatusServiceUnavailable},
 	NotEnoughSpace:                   {"NOT_ENOUGH_SPACE", http.StatusInternalServerError},

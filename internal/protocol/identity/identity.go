@@ -23,11 +23,14 @@ const (
 	Random  Kind = iota // Only the node that took the insert can repeat it.
 	Token               // The client has named the insert.
 	Content             // An equal insert within a window is a retry.
+	Stream              // The client has named a stream and offsets. Package stream adds its rules to those of a token.
 )
 
 // GetKind returns the kind of a block that a client has sent, or that was read from a file.
 func GetKind(block manifest.Block) Kind {
 	switch {
+	case !block.Stream.IsZero():
+		return Stream
 	case block.Window != manifest.Window{} || block.HasContentID() || block.TokenID != schema.BlockID{}:
 		return Content
 	case block.ContentHash == schema.ContentHash{}:

@@ -41,12 +41,13 @@ type ResultKind uint8
 
 // The result kinds.
 const (
-	Saved     ResultKind = iota
-	Duplicate            // The group had its rows before this insertion.
-	Conflict             // The group has other rows under its ID.
-	Undecided            // Another block of the insertion has its ID, and the answer for that one does not apply. A retry decides it.
-	Moved                // See manifest.MovedBlock.
-	Ambiguous            // See manifest.AmbiguousBlock.
+	Saved        ResultKind = iota
+	Duplicate               // The group had its rows before this insertion.
+	Conflict                // The group has other rows under its ID.
+	Undecided               // Another block of the insertion has its ID, and the answer for that one does not apply. A retry decides it.
+	Moved                   // See manifest.MovedBlock.
+	Ambiguous               // See manifest.AmbiguousBlock.
+	RefusedRange            // See Result.Range.
 )
 
 // Result is the outcome of one block.
@@ -54,6 +55,9 @@ type Result struct {
 	Kind ResultKind
 	// DetachedPartition, if not empty, has rows of the block that reads do not see.
 	DetachedPartition string
+	Range             manifest.RangeRefusal
+	// MayBeWritten accompanies a refusal of a range that does not settle an earlier commit whose outcome is unknown.
+	MayBeWritten bool
 }
 
 // Insertion saves blocks as one log entry. Each attempt is Reserve, Select, CreateCommit and HandleCommitReply.
@@ -95,7 +99,7 @@ func (i *Insertion) Reserve() *reservation.Request { return new(i.reserve) }
 // Select returns the rows that the attempt with reservation has to build and stage.
 func (i *Insertion) Select(grant replication.Reply) (selections []Selection) {
 	for offset, verdict := range grant.Verdicts {
-		if verdict.Kind == manifest.NewBlock || verdict.Kind == manifest.PartialBlock {
+		if verdict.Kind == manifest.NewBlock && !isWithoutRows(i.reserve.Blocks[offset]) || verdict.Kind == manifest.PartialBlock {
 			selections = append(selections, Selection{
 				Block: i.reserved[offset], SavedPartitions: verdict.SavedPartitions, Generation: verdict.Generation, TableVersion: grant.Version,
 				DetachedPartition: verdict.DetachedPartition, ExpiredPartitions: verdict.ExpiredPartitions, IsFenceInWindow: grant.IsFenceInWindow,
@@ -105,6 +109,11 @@ func (i *Insertion) Select(grant replication.Reply) (selections []Selection) {
 		}
 	}
 	return selections
+}
+
+// isWithoutRows reports whether block only consumes offsets.
+func isWithoutRows(block manifest.Block) bool {
+	return !block.Stream.IsZero() && block.PartitionCount == 0
 }
 
 // CreateCommit returns the request that logs parts, which two replicas have staged.
@@ -122,11 +131,14 @@ func (i *Insertion) CreateCommit(grant replication.Reply, parts []Part) *replica
 		block := i.reserve.Blocks[offset]
 		block.Generation = verdict.Generation
 		block.Keys.OriginID = verdict.OriginID
-		i.results[offset], i.isWritten[offset] = Result{DetachedPartition: verdict.DetachedPartition}, partIndexes[offset] != nil
+		i.results[offset] = Result{DetachedPartition: verdict.DetachedPartition}
+		i.isWritten[offset] = partIndexes[offset] != nil || verdict.Kind == manifest.NewBlock && isWithoutRows(block)
 		switch {
 		case i.isWritten[offset]:
 			commit.Insert.Blocks = append(commit.Insert.Blocks,
 				manifest.InsertedBlock{ID: block.ID, BlockIdentity: block.BlockIdentity, Parts: partIndexes[offset], BlockOrigin: block.GetOrigin()})
+		case verdict.Kind == manifest.RefusedRange:
+			i.results[offset] = Result{Kind: RefusedRange, Range: verdict.Range, MayBeWritten: i.mayBeWritten[offset] && !verdict.Range.IsFinal()}
 		case verdict.Kind == manifest.ConflictBlock:
 			i.results[offset].Kind = Conflict
 		case verdict.Kind == manifest.MovedBlock:
@@ -161,6 +173,8 @@ func (i *Insertion) GetResult(index int) Result {
 	result := i.results[offset]
 	switch isEqual := i.blocks[index].HasContentOf(i.reserve.Blocks[offset].BlockIdentity); {
 	case i.reserved[offset] == index || isEqual && result.Kind == Conflict:
+	case !i.blocks[index].Stream.IsZero(): // The first batch can have been left out, or have other rows.
+		result = Result{Kind: RefusedRange, Range: manifest.RangeRefusal{Cause: manifest.UndecidedRange}}
 	case result.Kind == Ambiguous: // The blocks can differ in StatementID.
 		result.Kind = Undecided
 	case isEqual && result.Kind == Moved:

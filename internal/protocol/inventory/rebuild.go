@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/stream"
 )
 
 // estimatedRowBytes sizes the parts that are adopted by name. It affects only merge selection.
@@ -66,19 +68,32 @@ type Inspection struct {
 	CanKeyVary func(definition []byte) bool
 	// hasUnknownAssignment holds the expected parts with an insert of several partitions that lacks HasKnownAssignment.
 	hasUnknownAssignment map[manifest.Range]bool
+	// Batches has the insert records of streams. See AddBatch.
+	Batches stream.FileBatches
 	// ClockSeconds is the manifest.InsertClock.Seconds from which the history continues.
 	ClockSeconds uint64
+}
+
+// AddBatch takes an insert record of Files[fileIndex].
+func (i *Inspection) AddBatch(fileIndex int, offsets schema.StreamRange) {
+	if !offsets.IsZero() {
+		i.Batches.Add(fileIndex, i.Files[fileIndex].Max, offsets)
+	}
 }
 
 // PlanCorrections compares the files with the operations of table, which a replica can have missed. It returns one
 // entry's voids of dropped and repeated parts, which hands their files to salvage, and the ranges that are detached.
 func (i *Inspection) PlanCorrections(state *manifest.Manifest, table *manifest.Table) (voids []manifest.Void, detached []manifest.Range) {
+	isOverlapping := map[manifest.Range]bool{}
+	for _, index := range i.Batches.ListOverlappingFiles() {
+		isOverlapping[findExpectedRange(state, i.Files[index].GetRange())] = true
+	}
 	for index, file := range i.Files {
 		part := findExpectedRange(state, file.GetRange())
 		visibility := table.GetPartVisibility(file.GetRange(), file.Epoch, i.Versions[index])
 		switch last := len(detached) - 1; {
 		case len(voids) > 0 && voids[len(voids)-1].Range == part:
-		case visibility == manifest.Dropped || i.Repeated[part]:
+		case visibility == manifest.Dropped || i.Repeated[part] || isOverlapping[part]:
 			voids = append(voids, manifest.Void{Range: part})
 		case visibility == manifest.Visible:
 		case last >= 0 && detached[last].Partition == file.Partition:

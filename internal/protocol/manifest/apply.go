@@ -57,6 +57,9 @@ func (m *Manifest) applyInsert(entry *Entry) []string {
 		})
 		changed[index] = part.Partition
 	}
+	for _, offsets := range entry.Insert.ListStreamRanges() {
+		m.addConsumed(offsets.Name, offsets.Tag, offsets.OffsetRange)
+	}
 	return changed
 }
 

@@ -25,6 +25,8 @@ type BlockIdentity struct {
 	// HasAssignmentHash says that PartitionSetHash instead covers which row is in which partition, because another attempt can
 	// distribute the rows differently over the same partitions.
 	HasAssignmentHash bool `cbor:"7,keyasint,omitempty"`
+	// Stream has the offsets of a batch of a stream. Only such a block can be logged with a PartitionCount of 0.
+	Stream schema.StreamRange `cbor:"8,keyasint,omitzero"`
 }
 
 // HasContentOf reports whether two inserts with one block ID have the same values, or the same input.
@@ -74,6 +76,11 @@ type Block struct {
 	SourceIndex uint64 `cbor:"61,keyasint,omitempty"`
 	// TokenID, if not zero, limits a lookup to the inserts of which an attempt had that insert_fallback_token.
 	TokenID schema.BlockID `cbor:"30,keyasint,omitzero"`
+	// IsFromFile marks a batch of a stream that a salvage or a backup offers. SourcePosition is that of such a file, or zero.
+	IsFromFile     bool     `cbor:"70,keyasint,omitempty"`
+	SourcePosition Position `cbor:"71,keyasint,omitzero"`
+	// SourceEndOffset, if not 0, is the end of the stream at its source. The leader keeps it in memory, as a measure of the lag.
+	SourceEndOffset uint64 `cbor:"72,keyasint,omitempty"`
 }
 
 // OriginRule says what a replayed block does if an equal insert with another schema.InsertKeys.OriginID has its generation.
@@ -172,6 +179,9 @@ func (e *Entry) GetBlockWrites(clock InsertClock) []BlockWrite {
 	}
 	writes := make([]BlockWrite, 0, len(e.Insert.Blocks))
 	for _, block := range e.Insert.Blocks {
+		if len(block.Parts) == 0 {
+			continue
+		}
 		partitions := make([]string, len(block.Parts))
 		for offset, partIndex := range block.Parts {
 			partitions[offset] = e.Insert.Parts[partIndex].Partition
@@ -204,6 +214,7 @@ const (
 	ConflictBlock                     // The ID exists with other values.
 	MovedBlock                        // Like PartialBlock, but the rows now fall into other partitions, so the absent ones are unknown.
 	AmbiguousBlock                    // The insert has no token, and can be a retry or a new, equal insert.
+	RefusedRange                      // The insert is a batch of a stream, and Verdict.Range says why it is not written.
 )
 
 // Verdict is the result of deduplication for one block ID.
@@ -217,12 +228,13 @@ type Verdict struct {
 	ExpiredPartitions []string `cbor:"5,keyasint,omitempty"`
 	OriginID          uint64   `cbor:"9,keyasint,omitempty"` // With which new rows are written.
 	// HasMovedExpiredRows says that the block can have the rows of ExpiredPartitions in other partitions.
-	HasMovedExpiredRows bool `cbor:"10,keyasint,omitempty"`
+	HasMovedExpiredRows bool         `cbor:"10,keyasint,omitempty"`
+	Range               RangeRefusal `cbor:"11,keyasint,omitzero"`
 }
 
 // Equal reports whether both verdicts ask for the same writes.
 func (v Verdict) Equal(other Verdict) bool {
 	return v.Kind == other.Kind && v.Generation == other.Generation && v.OriginID == other.OriginID && v.DetachedPartition == other.DetachedPartition &&
 		slices.Equal(v.SavedPartitions, other.SavedPartitions) && slices.Equal(v.ExpiredPartitions, other.ExpiredPartitions) &&
-		v.HasMovedExpiredRows == other.HasMovedExpiredRows
+		v.HasMovedExpiredRows == other.HasMovedExpiredRows && v.Range == other.Range
 }

@@ -1,8 +1,11 @@
 package manifest
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 )
 
 // Operation is what DDL does to partitions.
@@ -41,6 +44,10 @@ type Change struct {
 	GenerationID uint64  `cbor:"8,keyasint,omitempty"` // Of Definition. See Table.
 	// Expired lists parts that are voided before Operations. Only release 76083bc writes it.
 	Expired []Range `cbor:"9,keyasint,omitempty"`
+	// Consumed lists offsets that the files of a history from part files have.
+	Consumed []schema.StreamRange `cbor:"20,keyasint,omitempty"`
+	// StreamPause, if not zero, replaces Summary.StreamPause.
+	StreamPause StreamPause `cbor:"21,keyasint,omitzero"`
 }
 
 // maxChangeOperations keeps a Change within one registry transaction.
@@ -91,6 +98,10 @@ func (m *Manifest) applyChange(change *Change) (changed []string) {
 	m.IsUncertain = m.IsUncertain && !change.IsConfirmed
 	if change.Definition != nil {
 		m.Definition, m.GenerationID = change.Definition, change.GenerationID
+	}
+	m.StreamPause = cmp.Or(change.StreamPause, m.StreamPause)
+	for _, offsets := range change.Consumed {
+		m.addConsumed(offsets.Name, offsets.Tag, offsets.OffsetRange)
 	}
 	for _, expired := range change.Expired {
 		changed = append(changed, m.applyVoid([]Void{{Range: expired}})...)

@@ -24,6 +24,7 @@ type chunk struct {
 	Epochs     []Position         `cbor:"2,keyasint,omitempty"`
 	Definition []byte             `cbor:"3,keyasint,omitempty"`
 	Partitions []partitionSection `cbor:"4,keyasint,omitempty"`
+	Streams    []streamSection    `cbor:"5,keyasint,omitempty"`
 }
 
 // partitionSection holds up to partsPerSection parts. Only a partition's first section has tombstones.
@@ -52,7 +53,7 @@ func (w *chunkWriter) finishItem(name string, sizeBytes int) {
 }
 
 func (w *chunkWriter) flush() {
-	if w.current.Partitions != nil {
+	if w.current.Partitions != nil || w.current.Streams != nil {
 		w.chunks = append(w.chunks, EncodeValue(w.current))
 	}
 	w.current, w.sizeBytes = chunk{}, 0
@@ -86,6 +87,7 @@ func (m *Manifest) Encode() [][]byte {
 		}
 	}
 	writer.flush()
+	writer.addStreams(m)
 	return writer.chunks
 }
 
@@ -108,6 +110,9 @@ func Decode(chunks [][]byte) (*Manifest, error) {
 		}
 		m.Epochs = append(m.Epochs, decoded.Epochs...)
 		m.Definition = append(m.Definition, decoded.Definition...)
+		for _, section := range decoded.Streams {
+			m.addConsumed(section.Name, section.EndTag, section.Consumed...)
+		}
 		for _, section := range decoded.Partitions {
 			partition := m.EnsurePartition(section.ID)
 			partition.DetachedThrough, partition.MergesStopped = section.DetachedThrough, section.MergesStopped
@@ -170,9 +175,9 @@ func unpackParts(parts []Part, data []byte) ([]Part, bool) {
 	return parts, true
 }
 
-// GetDigest returns a hash of the definition, the expected parts and the tombstones. The attempt IDs of the
+// GetDigest returns a hash of the definition, the expected parts, the tombstones and the consumed offsets. The attempt IDs of the
 // parts stand for their inserts. Epochs and positions are left out, so a restore does not change it.
 func (m *Manifest) GetDigest() Hash {
-	content := Manifest{Summary: Summary{Version: m.Version, MergesStopped: m.MergesStopped}, Definition: m.Definition, Partitions: m.Partitions}
+	content := Manifest{Summary: Summary{Version: m.Version, MergesStopped: m.MergesStopped}, Definition: m.Definition, Partitions: m.Partitions, Consumed: m.Consumed}
 	return HashBytes(slices.Concat(content.Encode()...))
 }

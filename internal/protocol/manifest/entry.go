@@ -193,7 +193,7 @@ func EncodeEntries(entries []*Entry) [][]byte {
 	return values
 }
 
-// IsValid reports whether the parts are in distinct partitions and each block refers to existing parts.
+// IsValid reports whether the parts are in distinct partitions and each block refers to existing parts, or is a batch without rows.
 func (i *Insert) IsValid() bool {
 	partitions := make(map[string]bool, len(i.Parts))
 	for _, part := range i.Parts {
@@ -203,7 +203,10 @@ func (i *Insert) IsValid() bool {
 		partitions[part.Partition] = true
 	}
 	return !slices.ContainsFunc(i.Blocks, func(block InsertedBlock) bool {
-		return len(block.Parts) == 0 || slices.Min(block.Parts) < 0 || slices.Max(block.Parts) >= len(i.Parts)
+		if len(block.Parts) == 0 {
+			return block.Stream.IsZero() || block.PartitionCount != 0
+		}
+		return slices.Min(block.Parts) < 0 || slices.Max(block.Parts) >= len(i.Parts)
 	})
 }
 

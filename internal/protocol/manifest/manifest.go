@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
 
@@ -79,6 +80,10 @@ type Manifest struct {
 	Epochs     []Position // The first position of each epoch in the history, ascending.
 	Definition []byte     // The JSON of the schema.Table. It is replaced, not modified.
 	Partitions map[string]*Partition
+	// Consumed holds the offsets that the entries have consumed, by stream. Drops and voids never shrink it.
+	Consumed map[string]schema.OffsetSet
+	// EndTags holds the schema.StreamRange.Tag of the highest consumed offset of each stream, unless it is 0.
+	EndTags map[string]uint32
 }
 
 // Summary holds the fields of a Manifest that have a bounded size.
@@ -115,7 +120,8 @@ type Summary struct {
 	RecordLossSeconds uint64 `cbor:"60,keyasint,omitempty"`
 	RecordLossCount   uint64 `cbor:"61,keyasint,omitempty"`
 	// Refusals is replaced, not modified.
-	Refusals []RefusalPeriod `cbor:"25,keyasint,omitempty"`
+	Refusals    []RefusalPeriod `cbor:"25,keyasint,omitempty"`
+	StreamPause StreamPause     `cbor:"70,keyasint,omitzero"` // The last one, which RESUME STREAMS can have ended.
 }
 
 // New returns the manifest of an empty log.

@@ -3,6 +3,8 @@ package manifest
 import (
 	"errors"
 	"sort"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 )
 
 // Table is what a committed catalog says about one table. It is immutable. The leader of each of the table's groups
@@ -31,6 +33,9 @@ type Table struct {
 	TTLReplacedAt uint64
 	// DetachedRows is of this shard's group at a version from OperationsAfter, or nil.
 	DetachedRows *DetachedRows
+	// Shard is the number of this group's shard, by which it finds its segments in Streams.
+	Shard   int
+	Streams schema.StreamCatalog
 }
 
 // GetGenerationID returns the last of GenerationIDs, or 0.

@@ -105,7 +105,7 @@ type Action uint8
 const (
 	Write Action = iota // Write the shares that the group lacks.
 	Skip                // The group has every share.
-	Hold                // Keep the files until an operator decides.
+	Hold                // Keep the files. An operator has to decide if the reason IsHeld.
 )
 
 // Decision is the result of ClassifyInsert. Reason is set for Hold.
@@ -126,6 +126,8 @@ func ClassifyInsert(candidate Candidate, history History) Decision {
 		return isDetached(share) && share.File.Partition != candidate.Verdict.DetachedPartition
 	}
 	switch kind := candidate.Verdict.Kind; {
+	case kind == manifest.RefusedRange:
+		return Decision{Hold, GetRangeReason(candidate.Verdict.Range)}
 	case kind == manifest.ConflictBlock || kind == manifest.MovedBlock || kind == manifest.AmbiguousBlock:
 		return Decision{Hold, Conflict}
 	case len(absent) == 0 && candidate.HasOtherAttempt:
@@ -151,6 +153,19 @@ func ClassifyInsert(candidate Candidate, history History) Decision {
 		return Decision{Hold, reason}
 	}
 	return Decision{Action: Write}
+}
+
+// GetRangeReason returns why salvage keeps the files of a batch that the group has refused.
+func GetRangeReason(refusal manifest.RangeRefusal) Reason {
+	switch refusal.Cause {
+	case manifest.SupersededRange:
+		return Superseded
+	case manifest.MisplacedRange, manifest.ReleasedRange:
+		return Misplaced
+	case manifest.PausedRange:
+		return Paused
+	}
+	return Overlap
 }
 
 // ListAbsentShares returns the shares that the group lacks.

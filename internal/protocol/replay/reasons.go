@@ -10,9 +10,10 @@ type Reason string
 
 // The reasons of files that are kept, but need no decision.
 const (
-	Dropped   Reason = "dropped"   // DDL has dropped the rows.
-	Unsaved   Reason = "unsaved"   // The log proves that the insert was never acknowledged.
-	Discarded Reason = "discarded" // An operator has given the rows up.
+	Dropped    Reason = "dropped"    // DDL has dropped the rows.
+	Unsaved    Reason = "unsaved"    // The log proves that the insert was never acknowledged.
+	Discarded  Reason = "discarded"  // An operator has given the rows up.
+	Superseded Reason = "superseded" // The producer has sent all offsets of the batch again, with other boundaries.
 )
 
 // The reasons for which an insert is held. GetDescription explains each.
@@ -27,6 +28,9 @@ const (
 	Reappeared Reason = "reappeared"
 	Equal      Reason = "equal"
 	Conflict   Reason = "conflict"
+	Overlap    Reason = "overlap"
+	Misplaced  Reason = "misplaced"
+	Paused     Reason = "paused"
 	Schema     Reason = "schema"
 	Broken     Reason = "broken"
 )
@@ -42,12 +46,23 @@ var holdDescriptions = map[Reason]string{
 	Reappeared: "an operator has discarded another copy of it",
 	Equal:      "the table has an insert with the same values, which can be its retry; if there were two, send one again with a new token",
 	Conflict:   "the table has its token with other values, or only a part of it in other partitions; send the absent rows with a new token",
+	Overlap:    "other batches of its stream have consumed some of its offsets; the producer has to send the others",
+	Misplaced:  "its stream has moved to another shard, to which the producer has to send its offsets",
+	Paused:     "the streams were paused after --abandon-ddl; a replay needs ALTER TABLE ... RESUME STREAMS first",
 	Schema:     "the file does not fit the table; send its inserts again",
 	Broken:     "the file is corrupt; send its inserts again",
 }
 
 // IsHeld reports whether an operator has to decide.
 func (r Reason) IsHeld() bool { return holdDescriptions[r] != "" }
+
+// Join returns the reason of a file that has inserts with both reasons, of which one can be empty.
+func (r Reason) Join(other Reason) Reason {
+	if r == "" || !r.IsHeld() && other.IsHeld() {
+		return other
+	}
+	return r
+}
 
 // GetDescription explains a reason for which an insert is held.
 func (r Reason) GetDescription() string { return holdDescriptions[r] }

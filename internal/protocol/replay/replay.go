@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/insertion"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/stream"
 )
 
 // The limits of one batch, which becomes one log entry. A share is the rows of one insert in one partition.
@@ -37,7 +38,8 @@ type File struct {
 	// ScanInserts visits all records, always in the same order. ScannedVersion is their highest table version.
 	ScanInserts    func(visit func(Insert) error) error
 	ScannedVersion uint64
-	MaxIndex       uint64 // The last block number, or 0 if Name has none.
+	MaxIndex       uint64         // The last block number, or 0 if Name has none.
+	Epoch          manifest.Epoch // Of the entry at MaxIndex.
 	Evidence       Evidence
 	IsLateCommit   bool   // See the function of that name.
 	HoldReason     Reason // Under which salvage has kept the file before, if it has.
@@ -71,6 +73,17 @@ type Batch struct {
 	// IsRenumbered says that the generations of Blocks are the window.RenumberGeneration of those in Sources.
 	IsRenumbered bool
 	records      [][]Insert // Parallel to Sources.
+}
+
+// OfferBlock returns b.Blocks[index] as the leader receives it.
+func (b *Batch) OfferBlock(index int) manifest.Block {
+	block := b.Blocks[index]
+	block.IsReplayed = b.IsReplayed(index)
+	if block.IsFromFile = !block.Stream.IsZero(); block.IsFromFile {
+		source := b.Sources[index][0]
+		block.SourcePosition = manifest.Position{Epoch: source.Epoch, Index: source.MaxIndex}
+	}
+	return block
 }
 
 // RenumberBlocks returns a batch with every share of the blocks that have the given indexes. Each share has an attempt ID, and
@@ -127,18 +140,18 @@ func PlanBatches(files []*File) (batches []Batch) {
 	return batches
 }
 
-// countFittingBlocks also ends a batch before a repeated ID, because one reservation decides each ID once.
+// countFittingBlocks also ends a batch before a repeated ID or offset, because one reservation decides each once.
 func countFittingBlocks(blocks []manifest.Block, sources [][]*File, rowCounts []uint64) int {
 	files, hasID := map[*File]bool{}, map[manifest.Block]bool{}
 	var rowCount uint64
-	shareCount := 0
+	shareCount, claims := 0, stream.Claims{}
 	for count := range sources {
 		for _, file := range sources[count] {
 			files[file] = true
 		}
 		rowCount, shareCount = rowCount+rowCounts[count], shareCount+len(sources[count])
 		id := manifest.Block{ID: blocks[count].ID, BlockIdentity: manifest.BlockIdentity{Generation: blocks[count].Generation}}
-		if hasID[id] || count > 0 && (shareCount > maxBatchShares || len(files) > maxBatchFiles || rowCount > maxBatchRows) {
+		if hasID[id] || !blocks[count].Stream.IsZero() && !claims.Take(blocks[count].Stream) || count > 0 && (shareCount > maxBatchShares || len(files) > maxBatchFiles || rowCount > maxBatchRows) {
 			return count
 		}
 		hasID[id] = true

@@ -22,7 +22,7 @@ func (g *Group) getInsertRefusal() (Reply, bool) {
 // describeShard returns the input of the leader's reservation.Tickets.
 func (g *Group) describeShard() reservation.Shard {
 	return reservation.Shard{
-		State: g.manifest, ClockSeconds: g.advanceWindowClock(), Elapsed: g.clock.Elapsed, IsChangeInFlight: g.isChangeInFlight(),
+		State: g.manifest, Table: g.table, ClockSeconds: g.advanceWindowClock(), Elapsed: g.clock.Elapsed, IsChangeInFlight: g.isChangeInFlight(),
 		FindBlockWrites: g.findBlockWrites, PartLimit: g.getPartLimit(), FormatVersion: g.config.FormatVersion.Get(),
 	}
 }

@@ -135,6 +135,12 @@ func (g *Group) startRead(id uint64, read *Read) {
 	if read.ListsDetachedRows {
 		reply.DetachedRows = g.manifest.GetDetachedRows()
 	}
+	if read.Streams != nil {
+		if reply.Streams = g.DescribeStreams(*read.Streams); reply.Streams == nil {
+			g.reply(id, refuseTransiently(errcode.TableIsReadOnly, "the leader's copy of the catalog is not at the shard's table version %d", g.manifest.Version))
+			return
+		}
+	}
 	l.proposals.reads = append(l.proposals.reads, readWaiter{id: id, readIndexRound: l.readIndexRound, reply: reply, deadline: g.clock.Elapsed + readTimeout})
 }
 

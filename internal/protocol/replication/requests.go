@@ -8,6 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/reservation"
+	"lodestone.example/lodestone.git/internal/protocol/stream"
 )
 
 // Request is a call to a group's leader. At most one operation is set. With none, it asks who leads.
@@ -53,6 +54,8 @@ type Read struct {
 	IsVersionOnly bool
 	// ListsDetachedRows asks for Reply.DetachedRows.
 	ListsDetachedRows bool `cbor:",omitempty"`
+	// Streams, if not nil, asks for Reply.Streams.
+	Streams *stream.Selector `cbor:",omitempty"`
 }
 
 // Outcome is the result of a Request.
@@ -95,6 +98,7 @@ type Reply struct {
 	ClockSeconds    uint64 `cbor:"20,keyasint,omitempty"` // The manifest.InsertClock.Seconds of a Reserve.
 	// DetachedRows answers Read.ListsDetachedRows.
 	DetachedRows *manifest.DetachedRows `cbor:"45,keyasint,omitempty"`
+	Streams      *stream.Snapshot       `cbor:"70,keyasint,omitempty"` // Answers Read.Streams.
 	// ReservedIndex is the last applied index at a Reserve.
 	ReservedIndex uint64 `cbor:"41,keyasint,omitempty"`
 	// SalvageLookupTicket answers a Reserve with the ticket of the leader's last SalvageLookup, or its epoch and sequence 0.

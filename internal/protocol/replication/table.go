@@ -123,6 +123,8 @@ func (g *Group) logTable() {
 	}
 	if entry.Void != nil {
 		entry.Change = nil
+	} else {
+		entry.Change = g.addStreamRecovery(change)
 	}
 	g.propose(entry, waiter{})
 	l.table.lastIndex = l.proposals.tip.Position.Index

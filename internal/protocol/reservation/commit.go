@@ -6,9 +6,10 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/stream"
 )
 
-// Commit closes ticket, and returns the insert to log, which is nil without parts. existing says where the rows are that
+// Commit closes ticket, and returns the insert to log, which is nil if it writes nothing. existing says where the rows are that
 // the writer takes as saved already. The commit is outdated if a verdict has changed, or DDL has changed a partition of the
 // parts, since the reservation.
 func (t *Tickets) Commit(shard Shard, ticket manifest.Ticket, insert *manifest.Insert) (logged *manifest.Insert, existing []manifest.Range, refusal *Refusal) {
@@ -19,7 +20,7 @@ func (t *Tickets) Commit(shard Shard, ticket manifest.Ticket, insert *manifest.I
 	if refusal = reserved.checkParts(shard, insert); refusal == nil {
 		existing, refusal = t.checkVerdicts(shard, reserved)
 	}
-	if refusal == nil && len(insert.Parts) > 0 {
+	if refusal == nil && len(insert.Parts)+len(insert.Blocks) > 0 {
 		logged = &manifest.Insert{Parts: insert.Parts, TicketSequence: ticket.Sequence}
 		logged.Blocks, refusal = markVoidedBlocks(shard, insert.Blocks)
 	}
@@ -69,6 +70,9 @@ func (t *Tickets) checkVerdicts(shard Shard, reserved *reservation) (existing []
 		verdict, rows, refusal := t.deduplicateBlock(shard, block)
 		if refusal != nil {
 			return nil, refusal
+		}
+		if earlier := reserved.verdicts[index]; earlier.Kind == manifest.RefusedRange && stream.IsRefusalValid(earlier.Range, verdict) {
+			continue
 		}
 		if !verdict.Equal(reserved.verdicts[index]) {
 			return nil, refuseOutdated("a concurrent request changed a block ID")

@@ -10,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/stream"
 )
 
 // Request asks which of Blocks have to be written, and for a ticket under which to stage them.
@@ -52,9 +53,17 @@ func (t *Tickets) Reserve(shard Shard, request *Request) (Grant, *Refusal) {
 	}
 	var refusal *Refusal
 	grant := Grant{Verdicts: make([]manifest.Verdict, len(request.Blocks))}
+	claims := stream.Claims{}
 	for index, block := range request.Blocks {
 		if grant.Verdicts[index], _, refusal = t.deduplicateBlock(shard, block); refusal != nil {
 			return Grant{}, refusal
+		}
+		// The earlier batch can still be left out, so this one is not told that its offsets are consumed.
+		if !block.Stream.IsZero() && grant.Verdicts[index].Kind == manifest.NewBlock && !claims.Take(block.Stream) {
+			grant.Verdicts[index] = manifest.Verdict{Kind: manifest.RefusedRange, Range: manifest.RangeRefusal{Cause: manifest.UndecidedRange}}
+		}
+		if block.SourceEndOffset != 0 && shard.State.Consumed[block.Stream.Name] != nil {
+			t.sourceEndOffsets[block.Stream.Name] = block.SourceEndOffset
 		}
 		grant.IsFenceInWindow = grant.IsFenceInWindow || window.IsFenceInWindow(shard.State, block.Window, shard.ClockSeconds)
 	}
@@ -99,6 +108,9 @@ func (t *Tickets) deduplicateBlock(shard Shard, block manifest.Block) (manifest.
 		window.SeparateOlderRecords(block, indexed)
 	}
 	verdict, existing := identity.DecideAt(shard.State, shard.ClockSeconds, block, indexed, pending)
+	if !block.Stream.IsZero() {
+		verdict = stream.Shard{State: shard.State, Table: shard.Table, Proposed: t.pendingRanges}.Decide(block, verdict, indexed)
+	}
 	return verdict, existing, nil
 }
 

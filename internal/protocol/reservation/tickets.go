@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/stream"
 )
 
 const (
@@ -26,8 +27,9 @@ const (
 // Shard is what the leader knows at one request.
 type Shard struct {
 	State         *manifest.Manifest
-	ClockSeconds  uint64        // The leader's manifest.InsertClock.Seconds, which State lags.
-	Elapsed       time.Duration // The monotonic clock.
+	Table         *manifest.Table // Of the node's catalog.
+	ClockSeconds  uint64          // The leader's manifest.InsertClock.Seconds, which State lags.
+	Elapsed       time.Duration   // The monotonic clock.
 	FormatVersion clusterformat.Version
 	// IsChangeInFlight says that a manifest.Change is proposed and not applied.
 	IsChangeInFlight bool
@@ -53,6 +55,9 @@ type Tickets struct {
 	epoch         manifest.Epoch
 	open          map[uint64]*reservation // By ticket sequence.
 	pendingWrites map[schema.BlockID][]manifest.BlockWrite
+	pendingRanges stream.Claims
+	// sourceEndOffsets holds the last manifest.Block.SourceEndOffset of each stream.
+	sourceEndOffsets map[string]uint64
 
 	lastSequence   uint64
 	abandonedBelow uint64 // A ticket below it may have left staged files.
@@ -79,8 +84,14 @@ type reservation struct {
 
 // NewTickets returns the state of a leader at the start of epoch.
 func NewTickets(epoch manifest.Epoch) *Tickets {
-	return &Tickets{epoch: epoch, open: map[uint64]*reservation{}, pendingWrites: map[schema.BlockID][]manifest.BlockWrite{}}
+	return &Tickets{
+		epoch: epoch, open: map[uint64]*reservation{}, pendingWrites: map[schema.BlockID][]manifest.BlockWrite{},
+		pendingRanges: stream.Claims{}, sourceEndOffsets: map[string]uint64{},
+	}
 }
+
+// GetSourceEndOffsets returns where the producers of this epoch last saw the end of each stream. The caller must not modify or keep it.
+func (t *Tickets) GetSourceEndOffsets() map[string]uint64 { return t.sourceEndOffsets }
 
 // findReservation returns nil for a ticket that is closed, or of another epoch.
 func (t *Tickets) findReservation(ticket manifest.Ticket) *reservation {
@@ -138,6 +149,11 @@ func (t *Tickets) AddProposal(entry *manifest.Entry, clock manifest.InsertClock)
 	for _, write := range entry.GetBlockWrites(clock) {
 		t.pendingWrites[write.ID] = append(t.pendingWrites[write.ID], write)
 	}
+	if entry.Insert != nil {
+		for _, offsets := range entry.Insert.ListStreamRanges() {
+			t.pendingRanges[offsets.Name] = append(t.pendingRanges[offsets.Name], offsets.OffsetRange)
+		}
+	}
 	if entry.Change != nil {
 		for _, reserved := range t.open {
 			reserved.laterOperations = append(reserved.laterOperations, entry.Change.Operations...)
@@ -148,6 +164,11 @@ func (t *Tickets) AddProposal(entry *manifest.Entry, clock manifest.InsertClock)
 
 // RemoveProposal forgets an entry that was applied or withdrawn.
 func (t *Tickets) RemoveProposal(entry *manifest.Entry) {
+	if entry.Insert != nil && entry.Position.Epoch == t.epoch {
+		for _, offsets := range entry.Insert.ListStreamRanges() {
+			t.pendingRanges.Remove(offsets)
+		}
+	}
 	for _, block := range entry.GetBlockWrites(manifest.InsertClock{}) {
 		t.pendingWrites[block.ID] = slices.DeleteFunc(t.pendingWrites[block.ID], func(w manifest.BlockWrite) bool { return w.Position == entry.Position })
 		if len(t.pendingWrites[block.ID]) == 0 {

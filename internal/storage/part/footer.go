@@ -105,7 +105,11 @@ type footer struct {
 	ranges      sectionList // For each column: one encoded range for each segment.
 	// blocksChecksum chains the checksums of all blocks before the footer.
 	blocksChecksum uint64
+	streamNames    []string // Of the insert records.
 }
+
+// streamNamesTag begins the optional last field of a footer. Only a part with batches of streams has it.
+const streamNamesTag = 'S'
 
 // sectionList holds byte strings in one allocation.
 type sectionList = column.Strings
@@ -119,8 +123,12 @@ func readSections(cursor *codec.Cursor, count int) sectionList {
 }
 
 func (f *footer) measureMemory() int {
-	const fixedBytes, segmentEntryBytes = 320, 40
-	return fixedBytes + len(f.summary.Partition) + len(f.segments)*segmentEntryBytes + f.ranges.SizeBytes()
+	const fixedBytes, segmentEntryBytes, stringHeaderBytes = 344, 40, 16
+	nameBytes := 0
+	for _, name := range f.streamNames {
+		nameBytes += stringHeaderBytes + len(name)
+	}
+	return fixedBytes + nameBytes + len(f.summary.Partition) + len(f.segments)*segmentEntryBytes + f.ranges.SizeBytes()
 }
 
 // appendFooter encodes f, which has the encoded schema schemaData and the given ranges for each column.
@@ -144,6 +152,12 @@ func appendFooter(buffer []byte, f *footer, schemaData []byte, ranges [][]byte) 
 	}
 	for _, encoded := range ranges {
 		buffer = codec.AppendPrefixed(buffer, encoded)
+	}
+	if len(f.streamNames) > 0 {
+		buffer = codec.AppendCount(append(buffer, streamNamesTag), len(f.streamNames))
+		for _, name := range f.streamNames {
+			buffer = codec.AppendPrefixed(buffer, name)
+		}
 	}
 	return buffer
 }
@@ -175,6 +189,15 @@ func parseFooter(cursor *codec.Cursor, offset int64, version uint64) (*footer, e
 		cursor.Fail("blocks end at offset %d, expected %d", position, offset)
 	}
 	f.ranges = readSections(cursor, len(f.schema.columns))
+	if cursor.Len() > 0 {
+		if tag := cursor.ReadUint8(); tag != streamNamesTag {
+			return nil, fmt.Errorf("%w: a field with tag %d follows the known fields", ErrUnsupportedVersion, tag)
+		}
+		f.streamNames = make([]string, cursor.ReadCount(cursor.Len()))
+		for index := range f.streamNames {
+			f.streamNames[index] = string(cursor.ReadPrefixed())
+		}
+	}
 	if cursor.Len() > 0 {
 		return nil, fmt.Errorf("%w: %d bytes follow the known fields", ErrUnsupportedVersion, cursor.Len())
 	}

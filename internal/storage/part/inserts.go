@@ -20,6 +20,8 @@ const (
 	assignmentHashFlag
 	// digestSeedFlag says that the field of Keys.RequestID begins with Keys.DigestSeed instead.
 	digestSeedFlag
+	// streamFlag says that the fields of the digests hold offsets, an index into the footer's stream names, and a tag.
+	streamFlag
 )
 
 // measureInserts returns the size of the blocks that hold count inserts.
@@ -32,10 +34,18 @@ func (f *footer) locateInserts(first int64) extent {
 	return extent{int64(len(magic)) + f.measureInserts(first), f.measureInserts(min(int64(f.summary.InsertCount)-first, insertsPerBlock))}
 }
 
-func appendInsert(buffer []byte, insert Insert) []byte {
+// appendInsert takes the index that the name of the insert's stream, if it has one, has in the footer.
+func appendInsert(buffer []byte, insert Insert, nameIndex int) []byte {
 	flags, lastField := column.ToByte(insert.HasAlias), insert.SourceVersion
 	if insert.HasAssignmentHash {
 		flags |= assignmentHashFlag
+	}
+	if !insert.Stream.IsZero() {
+		flags |= streamFlag
+		binary.LittleEndian.PutUint64(insert.Keys.ValueDigest[:], insert.Stream.From)
+		binary.LittleEndian.PutUint64(insert.Keys.ValueDigest[8:], insert.Stream.To)
+		binary.LittleEndian.PutUint64(insert.Keys.InputDigest[:], uint64(nameIndex))
+		binary.LittleEndian.PutUint32(insert.Keys.InputDigest[8:], insert.Stream.Tag)
 	}
 	if lastField == 0 && insert.ReservedIndex != 0 {
 		flags, lastField = flags|reservedIndexFlag, insert.ReservedIndex
@@ -57,7 +67,8 @@ func appendInsert(buffer []byte, insert Insert) []byte {
 	return binary.LittleEndian.AppendUint64(buffer, lastField)
 }
 
-func parseInsert(record *[insertBytes]byte) Insert {
+// parseInsert returns false if the record names a stream that streamNames lacks.
+func parseInsert(record *[insertBytes]byte, streamNames []string) (Insert, bool) {
 	flags := record[68]
 	insert := Insert{
 		BlockID: [16]byte(record[:]), ContentHash: [16]byte(record[16:]),
@@ -66,7 +77,15 @@ func parseInsert(record *[insertBytes]byte) Insert {
 		Generation: binary.LittleEndian.Uint32(record[56:]), TableVersion: binary.LittleEndian.Uint64(record[60:]),
 		HasAlias: flags&aliasFlag != 0, HasAssignmentHash: flags&assignmentHashFlag != 0, ClockSeconds: binary.LittleEndian.Uint64(record[69:]),
 	}
-	insert.Keys.ValueDigest, insert.Keys.InputDigest = [16]byte(record[77:]), [16]byte(record[93:])
+	switch nameIndex := binary.LittleEndian.Uint64(record[93:]); {
+	case flags&streamFlag == 0:
+		insert.Keys.ValueDigest, insert.Keys.InputDigest = [16]byte(record[77:]), [16]byte(record[93:])
+	case nameIndex >= uint64(len(streamNames)):
+		return insert, false
+	default:
+		insert.Stream.Name, insert.Stream.Tag = streamNames[nameIndex], binary.LittleEndian.Uint32(record[101:])
+		insert.Stream.From, insert.Stream.To = binary.LittleEndian.Uint64(record[77:]), binary.LittleEndian.Uint64(record[85:])
+	}
 	insert.Keys.RequestID, insert.Keys.OriginID = [16]byte(record[109:]), binary.LittleEndian.Uint64(record[125:])
 	if flags&digestSeedFlag != 0 {
 		insert.Keys.RequestID, insert.Keys.DigestSeed = [16]byte{}, binary.LittleEndian.Uint64(record[109:])
@@ -76,7 +95,7 @@ func parseInsert(record *[insertBytes]byte) Insert {
 	} else {
 		insert.SourceVersion = lastField
 	}
-	return insert
+	return insert, true
 }
 
 // scanInserts calls visit for each insert of the part with footer f, in order.
@@ -88,7 +107,11 @@ func (s source) scanInserts(f *footer, visit func(Insert) error) error {
 			return err
 		}
 		for record := payload; len(record) > 0; record = record[f.getInsertBytes():] {
-			if err := visit(f.readInsert(record)); err != nil {
+			insert, isValid := f.readInsert(record)
+			if !isValid {
+				return NewCorruptionError(s.path, "an insert record names none of the footer's %d streams", len(f.streamNames))
+			}
+			if err := visit(insert); err != nil {
 				return err
 			}
 		}

@@ -7,12 +7,12 @@ var insertBytesByVersion = [formatVersion + 1]int64{1: 52, 2: 69, 3: 77, formatV
 func (f *footer) getInsertBytes() int64 { return insertBytesByVersion[f.version] }
 
 // readInsert parses the record at the start of data. A field that its version lacks is 0, except for TableVersion.
-func (f *footer) readInsert(data []byte) Insert {
+func (f *footer) readInsert(data []byte) (insert Insert, isValid bool) {
 	var record [insertBytes]byte
 	copy(record[:], data[:f.getInsertBytes()])
-	insert := parseInsert(&record)
+	insert, isValid = parseInsert(&record, f.streamNames)
 	if f.version == 1 {
 		insert.TableVersion = f.summary.TableVersion
 	}
-	return insert
+	return insert, isValid
 }

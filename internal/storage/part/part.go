@@ -57,6 +57,8 @@ type Insert struct {
 	SourceVersion uint64
 	// ReservedIndex is the last applied index at the reservation. It is 0 before format version 4, and after a replay.
 	ReservedIndex uint64
+	// Stream has the offsets of a batch of a stream. Such a record has no digests in Keys.
+	Stream schema.StreamRange
 }
 
 // Identity says what a new part holds.

@@ -38,6 +38,7 @@ type Change struct {
 	Operations    map[string][]manifest.PartitionOperation `json:"operations,omitempty"`
 	StartedShards map[string][]int                         `json:"started_shards,omitempty"`
 	DetachedRows  *GroupDetachedRows                       `json:"detached_rows,omitempty"`
+	Streams       *StreamChange                            `json:"streams,omitempty"`
 	// ExpiredRows and ReloadedRows have no effect. Only release 76083bc writes them.
 	ExpiredRows  json.RawMessage `json:"expired_rows,omitempty"`
 	ReloadedRows json.RawMessage `json:"reloaded_rows,omitempty"`
@@ -75,6 +76,11 @@ func DecodeChange(data []byte) (*Change, error) {
 			if !operation.Kind.IsKnown() {
 				return nil, fmt.Errorf("%w: operation kind %d", manifest.ErrUnknownVersion, operation.Kind)
 			}
+		}
+	}
+	if change.Streams != nil {
+		if err := change.Streams.checkKinds(); err != nil {
+			return nil, err
 		}
 	}
 	return change, nil
@@ -135,7 +141,7 @@ func (s *State) applyChange(change *Change) {
 		updated := *table.clone()
 		if previous := s.tablesByUUID[table.Definition.UUID]; previous != nil {
 			updated.Operations, updated.PossiblyStartedShards = previous.Operations, previous.PossiblyStartedShards
-			updated.DetachedRows = previous.DetachedRows
+			updated.DetachedRows, updated.Definition.Streams = previous.DetachedRows, previous.Definition.Streams
 			updated.Definition.SkippedColumnIDs = previous.Definition.SkippedColumnIDs // The entries of format 2 lack them.
 			updated.ForeignVersions, updated.TTLReplacedAt = previous.ForeignVersions, previous.TTLReplacedAt
 			if before, after := previous.Definition, updated.Definition; before.TTL != "" && (before.TTL != after.TTL || before.TTLFunctionVersion != after.TTLFunctionVersion) {
@@ -168,6 +174,9 @@ func (s *State) applyChange(change *Change) {
 	if record := change.DetachedRows; record != nil {
 		s.updateTable(record.TableUUID, func(table *Table) { table.setDetachedRows(record) })
 	}
+	if streams := change.Streams; streams != nil {
+		s.updateTable(streams.TableUUID, func(table *Table) { table.applyStreamChange(streams) })
+	}
 	if count := change.ForcedGenerationCount; count > 0 {
 		rangeCount := (count-1)%maximumColumnRangeCount + 1
 		for _, definition := range s.ListStoredTables() {
@@ -182,7 +191,7 @@ func (s *State) applyChange(change *Change) {
 				skipped := schema.ColumnIDRange{Start: firstSkippedID, End: table.Definition.NextColumnID}
 				table.Definition.SkippedColumnIDs = append(slices.Clip(table.Definition.SkippedColumnIDs), skipped)
 				table.PossiblyStartedShards = table.UnstartedShards
-				table.IsTTLSuspended = true
+				table.IsTTLSuspended, table.Definition.Streams.NeedsRepair = true, true
 				table.GenerationIDs = append(slices.Clip(table.GenerationIDs), change.GenerationID)
 			})
 		}

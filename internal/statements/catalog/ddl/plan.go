@@ -10,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/stream"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/layout"
 )
@@ -25,6 +26,8 @@ type Request struct {
 	ShardCount      int    // Of the cluster.
 	FormatVersion   clusterformat.Source
 	CheckProjection ProjectionChecker
+	// StreamSnapshots holds, for ALTER TABLE with commands for streams, confirmed reads of all streams of the table, by shard.
+	StreamSnapshots map[int]*stream.Snapshot
 	DescribeQuery   QueryDescriber
 }
 
@@ -325,6 +328,9 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 		return err
 	}
 	table := p.editTable(stored.UUID)
+	if statement.Commands[0].Kind.IsForStreams() {
+		return p.alterStreams(table, statement.Commands)
+	}
 	if GetName(stored) != name {
 		return p.alterDistributedTable(p.state.FindTable(name), stored, statement.Commands)
 	}

@@ -1,0 +1,53 @@
+package replication
+
+import (
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/stream"
+)
+
+// GetStreamShard returns what the replica has applied about streams. It is valid until the next event.
+func (g *Group) GetStreamShard() stream.Shard { return stream.Shard{State: g.manifest, Table: g.table} }
+
+// DescribeStreams returns the unconfirmed state of the streams at a leader, or nil.
+func (g *Group) DescribeStreams(selector stream.Selector) *stream.Snapshot {
+	if g.leadership == nil {
+		return nil
+	}
+	snapshot := g.GetStreamShard().TakeSnapshot(selector, g.leadership.tickets.GetSourceEndOffsets())
+	if snapshot != nil {
+		snapshot.MayLackRows = g.maySalvageRows()
+	}
+	return snapshot
+}
+
+// maySalvageRows reports whether a replica has files to salvage, or has not journaled the last forced epoch start.
+func (g *Group) maySalvageRows() bool {
+	var forcedIndex uint64
+	if index := slices.IndexFunc(g.manifest.Epochs, func(start manifest.Position) bool { return start.Epoch == g.manifest.ForcedIn }); index >= 0 {
+		forcedIndex = g.manifest.Epochs[index].Index
+	}
+	for replica := range g.leadership.followers {
+		follower := &g.leadership.followers[replica]
+		if follower.known.Journaled < forcedIndex || g.isResponsive(replica) && follower.report.SalvageCount > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// addStreamRecovery returns the change to log in place of change, the next one toward the catalog's table.
+func (g *Group) addStreamRecovery(change *manifest.Change) *manifest.Change {
+	if g.config.FormatVersion.Get() < clusterformat.Version4 { // No stream exists yet.
+		return change
+	}
+	if g.manifest.NeedsInspection() {
+		if consumed := g.indexing.inspection.Batches.ListUnlogged(g.manifest); consumed != nil {
+			return &manifest.Change{Consumed: consumed}
+		}
+	}
+	change.StreamPause = stream.PlanPause(g.manifest, g.table, change, g.MayLackDrops())
+	return change
+}

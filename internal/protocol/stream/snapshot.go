@@ -1,0 +1,167 @@
+package stream
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+// Selector says which streams a Snapshot has.
+type Selector struct {
+	Names []string `cbor:"1,keyasint,omitempty"` // Nil means all.
+}
+
+// Snapshot is the state of the streams of one shard at one position.
+type Snapshot struct {
+	// Version and GenerationID are those of the table that the shard has logged.
+	Version      uint64                      `cbor:"1,keyasint,omitempty"`
+	GenerationID uint64                      `cbor:"2,keyasint,omitempty"`
+	Consumed     map[string]schema.OffsetSet `cbor:"3,keyasint,omitempty"`
+	Pause        manifest.PauseCause         `cbor:"4,keyasint,omitempty"`
+	// SourceEndOffsets holds the last manifest.Block.SourceEndOffset of each stream, if the present leader has had one.
+	SourceEndOffsets map[string]uint64 `cbor:"5,keyasint,omitempty"`
+	EndTags          map[string]uint32 `cbor:"7,keyasint,omitempty"` // See manifest.Manifest.
+	// MayLackRows says that salvage is pending, or that a replica has not rejoined since a forced restore.
+	MayLackRows bool `cbor:"6,keyasint,omitempty"`
+}
+
+// TakeSnapshot returns the applied state, or nil if the node's catalog is not the one that the shard follows.
+func (s Shard) TakeSnapshot(selector Selector, sourceEndOffsets map[string]uint64) *Snapshot {
+	if !s.knowsPlacement() {
+		return nil
+	}
+	return &Snapshot{
+		Version: s.State.Version, GenerationID: s.State.GenerationID, Pause: FindPause(s.State, s.Table),
+		Consumed: selectStreams(selector, s.State.Consumed), EndTags: selectStreams(selector, s.State.EndTags),
+		SourceEndOffsets: selectStreams(selector, sourceEndOffsets),
+	}
+}
+
+func selectStreams[Value any](selector Selector, all map[string]Value) map[string]Value {
+	if selector.Names == nil {
+		return maps.Clone(all)
+	}
+	selected := map[string]Value{}
+	for _, name := range selector.Names {
+		if value, exists := all[name]; exists {
+			selected[name] = value
+		}
+	}
+	return selected
+}
+
+// DescribePause says why the streams of the table with quotedName are paused, and what to run. It is empty for manifest.NotPaused.
+func DescribePause(cause manifest.PauseCause, quotedName string) string {
+	const skipAdvice = "Producers would send the gaps that system.streams lists again, also those of dropped rows: close those with " +
+		"`ALTER TABLE %[1]s SKIP STREAM 'name' TO OFFSET n`, and then run `ALTER TABLE %[1]s RESUME STREAMS`"
+	switch cause {
+	case manifest.NotPaused:
+		return ""
+	case manifest.MissedRemoval:
+		return fmt.Sprintf("the streams are paused, because a forced restore had missed a drop, a detach or a change of the TTL. "+skipAdvice, quotedName)
+	case manifest.RebuiltFromParts:
+		return fmt.Sprintf("the streams are paused, because --from-parts has found only the offsets of rows that still exist. "+skipAdvice, quotedName)
+	}
+	return fmt.Sprintf("the streams are paused, because --abandon-ddl can have given up the move of a stream. "+
+		"Run `ALTER TABLE %s RESUME STREAMS`, which compares the catalog with every shard", quotedName)
+}
+
+// View is what a consumer that serves one shard has to send.
+type View struct {
+	// PauseReason is empty unless the shard refuses all batches. It names the statement to run.
+	PauseReason string
+
+	catalog  schema.StreamCatalog
+	shard    int
+	snapshot *Snapshot
+}
+
+// NewView combines the snapshot of shard with the placements of table. See DescribePause for quotedName.
+func NewView(table *schema.Table, quotedName string, shard int, snapshot *Snapshot) *View {
+	return &View{PauseReason: DescribePause(snapshot.Pause, quotedName), catalog: table.GetStreamCatalog(), shard: shard, snapshot: snapshot}
+}
+
+// ListNames returns the streams of which the shard has consumed offsets, sorted.
+func (v *View) ListNames() []string { return slices.Sorted(maps.Keys(v.snapshot.Consumed)) }
+
+// ListGaps returns the offsets of any stream, also a new one, that the shard would accept. A batch must lie inside one gap.
+func (v *View) ListGaps(name string) (gaps []schema.OffsetRange) {
+	placement, consumed := GetPlacement(v.catalog, name), v.snapshot.Consumed[name]
+	closed := consumed.Add(schema.OffsetRange{To: placement.SkippedTo})
+	for index, segment := range placement.Segments {
+		if segment.Shard == v.shard {
+			gaps = append(gaps, closed.ListGaps(placement.getWritableRange(index, consumed))...)
+		}
+	}
+	return gaps
+}
+
+// GetTag returns the schema.StreamRange.Tag of the batch that ended at offset, or 0 if it is unknown.
+func (v *View) GetTag(name string, offset uint64) uint32 {
+	return v.snapshot.getTag(GetPlacement(v.catalog, name), name, offset)
+}
+
+func (s *Snapshot) getTag(placement Placement, name string, offset uint64) uint32 {
+	switch offset {
+	case s.Consumed[name].GetEnd():
+		return s.EndTags[name]
+	case placement.GetOpenSegment().From:
+		return placement.StartTag
+	}
+	return 0
+}
+
+// Progress describes one stream across its shards.
+type Progress struct {
+	Placement
+	// Closed holds the offsets that are consumed or skipped.
+	Closed schema.OffsetSet
+	// Pause is that of a shard with a segment, if one is paused.
+	Pause           manifest.PauseCause
+	SourceEndOffset uint64 // 0 if it is unknown.
+}
+
+// GetProgress takes snapshots by shard, which must have those of Placement.ListShards.
+func GetProgress(catalog schema.StreamCatalog, name string, snapshots map[int]*Snapshot) Progress {
+	progress := Progress{Placement: GetPlacement(catalog, name)}
+	progress.Closed = progress.Closed.Add(schema.OffsetRange{To: progress.SkippedTo})
+	for _, snapshot := range snapshots {
+		progress.Closed = progress.Closed.Add(snapshot.Consumed[name]...)
+		progress.SourceEndOffset = max(progress.SourceEndOffset, snapshot.SourceEndOffsets[name])
+	}
+	for _, shard := range progress.ListShards() {
+		progress.Pause = max(progress.Pause, snapshots[shard].Pause)
+	}
+	return progress
+}
+
+// GetFirstRange returns the first run of closed offsets, at whose end a producer resumes. It is zero for a new stream.
+func (p Progress) GetFirstRange() schema.OffsetRange {
+	if len(p.Closed) == 0 {
+		return schema.OffsetRange{}
+	}
+	return p.Closed[0]
+}
+
+// ListGaps returns the unconsumed offsets between consumed ones.
+func (p Progress) ListGaps() schema.OffsetSet {
+	return p.Closed.ListGaps(schema.OffsetRange{From: p.GetFirstRange().To, To: p.Closed.GetEnd()})
+}
+
+// GetLag returns the number of offsets by which the source was last seen ahead.
+func (p Progress) GetLag() uint64 {
+	return p.SourceEndOffset - min(p.SourceEndOffset, p.Closed.GetEnd())
+}
+
+// ListNames returns the streams that catalog or one of snapshots has, sorted.
+func ListNames(catalog schema.StreamCatalog, snapshots map[int]*Snapshot) []string {
+	names := slices.Collect(maps.Keys(catalog.Placements))
+	for _, snapshot := range snapshots {
+		names = slices.AppendSeq(names, maps.Keys(snapshot.Consumed))
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
