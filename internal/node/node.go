@@ -37,6 +37,7 @@ import (
 	"lodestone.example/lodestone.git/internal/statements/ingest"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
+	"lodestone.example/lodestone.git/internal/statements/streams"
 	"lodestone.example/lodestone.git/internal/statements/view"
 	"lodestone.example/lodestone.git/internal/storage/part"
 	"lodestone.example/lodestone.git/internal/storage/writecache"
@@ -240,7 +241,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 		return nil
 	}
 	shards.SetTableFinder(findTable)
-	inserts, err := ingest.New(ingest.Config{NodeName: n.Name, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards,
+	inserts, err := ingest.New(ingest.Config{NodeName: n.Name, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards, Streams: shards,
 		FormatVersion: n.host.GetFormatVersion, FindTable: findTable, Catalog: tables, MayHaveOlderInserts: n.host.MayHaveOlderInserts(), ApplyDiskReserve: n.host.ApplyDiskReserve,
 		SpillDirectory: filepath.Join(n.DataDirectory, "tmp", "ingest"), MemoryBytes: budget.ingestBytes})
 	if err != nil {
@@ -249,13 +250,16 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	if n.own.Shard == 1 { // A check needs every shard, so the nodes of one suffice.
 		n.runUntilCleanup(inserts.WatchFences)
 	}
+	streamService := &streams.Service{Shard: n.own.Shard, Catalog: tables, Host: n.host, Shards: shards, Logger: n.Logger}
+	n.runUntilCleanup(streamService.FinishHandovers)
+	n.runUntilCleanup(streamService.Balance)
 	queryDisk, err := operator.OpenDisk(filepath.Join(n.DataDirectory, "tmp", "query"), n.host.GetDiskBudget().GetSpareBytes)
 	if err != nil {
 		return err
 	}
 	n.host.GetDiskBudget().SetSpaceReclaimer(queryDisk.ReclaimSpace)
 	statements := engine.New(engine.Config{Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory,
-		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Ingest: inserts,
+		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Ingest: inserts, Streams: streamService,
 		Projections: n.startProjections(tables, partCache, budget),
 		Logger:      n.Logger, GetCurrentTopology: n.currentTopology.Load, QueryMemoryLimitBytes: budget.queryBytes, QueryDisk: queryDisk})
 	var monitor coordinator.Monitor

@@ -120,6 +120,7 @@ func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 		FetchedBytes: g.fetchedBytes.Load(), InsertedRowCount: g.insertedRowCount.Load(), DiskError: machine.DiskError,
 		PartLimitError: g.machine.DescribePartLimit(), AreMergesBehind: g.machine.AreMergesBehind(),
 	}
+	g.addStreamProblems(&status)
 	if machine.Leader >= 0 {
 		status.Leader = h.names[machine.Leader]
 	}

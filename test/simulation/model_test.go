@@ -252,7 +252,7 @@ func (o *oracle) applyChange(m *model, entry *manifest.Entry) {
 	if change.PreviousVersion != m.version || change.Version < m.version {
 		o.fail("the change from version %d to %d was logged at version %d", change.PreviousVersion, change.Version, m.version)
 	}
-	if o.applyStreamChange(m, change); change.Consumed != nil {
+	if o.applyStreamChange(m, change); change.Version == 0 && change.Consumed != nil {
 		return
 	}
 	for index, id := range partitions {

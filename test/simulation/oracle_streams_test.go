@@ -59,7 +59,6 @@ func (o *oracle) applyStreamChange(m *model, change *manifest.Change) {
 	if !m.isRebuilt || m.version != 0 {
 		return
 	}
-	m.consumers = maps.Collect(maps.All(m.consumers))
 	batches := map[offsetKey]schema.OffsetRange{}
 	for s := range m.iterateShares {
 		for _, key := range listOffsets(s.block.Stream) {
@@ -70,14 +69,10 @@ func (o *oracle) applyStreamChange(m *model, change *manifest.Change) {
 		}
 	}
 	if change.Version != 0 {
-		maps.Copy(m.consumers, batches)
-		return
+		m.consumers = batches
 	}
-	for _, offsets := range change.Consumed { // A later leader can void some of these batches.
+	if change.Consumed != nil {
 		o.recordCoverage("rebuilt offsets")
-		for _, key := range listOffsets(offsets) {
-			m.consumers[key] = batches[key]
-		}
 	}
 }
 

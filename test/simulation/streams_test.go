@@ -135,7 +135,7 @@ func (w *world) resumeProducer(p *producer) {
 	w.readSnapshots(func(snapshots map[int]*stream.Snapshot) {
 		if len(snapshots) == len(w.groups) {
 			progress := stream.GetProgress(w.catalog.committed.getDefinition().GetStreamCatalog(), p.name, snapshots)
-			p.gap = progress.Closed.ListGaps(schema.OffsetRange{To: stream.Unbounded})[0]
+			p.gap = progress.FindGap(0)
 		}
 	})
 }
@@ -163,7 +163,7 @@ func (n *node) commitAfterDelay(plan func(*catalogVersion, map[int]*stream.Snaps
 		}
 		n.enqueueEvent(owner, delay, func() {
 			n.commitCatalogChange(func(v *catalogVersion) *catalogVersion {
-				if change := plan(v, snapshots); change != nil {
+				if change := plan(v, snapshots); change != nil && !n.isIdle {
 					return v.applyStreamChange(change)
 				}
 				return nil
@@ -226,7 +226,7 @@ func (w *world) drainStreams() {
 		}
 		var batches []*insert
 		for _, name := range streamNames {
-			for _, gap := range stream.NewView(definition, "t", g.shard, snapshot).ListGaps(name) {
+			for _, gap := range stream.NewView(definition, g.shard, snapshot).ListGaps(name) {
 				if gap.To = min(gap.To, endOffset); !gap.IsEmpty() {
 					batches = append(batches, g.createBatch(schema.StreamRange{Name: name, OffsetRange: gap}))
 				}

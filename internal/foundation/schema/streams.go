@@ -8,6 +8,8 @@ type StreamCatalog struct {
 	Placements map[string]StreamPlacement
 	// ResumedVersion is the table version of the last RESUME STREAMS, or 0.
 	ResumedVersion uint64
+	// LastMoveVersion is the table version at which the last handover began, or 0.
+	LastMoveVersion uint64
 	// NeedsRepair holds from a forced generation, which can have given up a handover, until RESUME STREAMS.
 	NeedsRepair bool
 }

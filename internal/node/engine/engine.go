@@ -24,6 +24,7 @@ import (
 	"lodestone.example/lodestone.git/internal/statements/query"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/projection"
+	"lodestone.example/lodestone.git/internal/statements/streams"
 )
 
 // Config holds the dependencies of an Engine.
@@ -38,6 +39,7 @@ type Config struct {
 	Shards        *shard.Client
 	Ingest        *ingest.Service
 	Projections   *projection.Store
+	Streams       *streams.Service
 	Logger        *slog.Logger
 	// GetCurrentTopology returns Topology with the addresses of the last reload.
 	GetCurrentTopology func() *topology.Topology
@@ -158,6 +160,9 @@ func (x *execution) execute(ctx context.Context, statement sql.Statement) error 
 	case *sql.AlterTable:
 		if kind := node.Commands[0].Kind; len(node.Commands) == 1 && (kind == sql.Freeze || kind == sql.Unfreeze || kind == sql.AttachBackup) {
 			return x.runBackupCommand(ctx, node)
+		}
+		if node.Commands[0].Kind.IsForStreams() {
+			return x.alterStreams(ctx, node)
 		}
 	}
 	err := x.changeCatalog(ctx, statement)

@@ -43,6 +43,7 @@ func (e *Engine) defineSystemTables() map[string]*query.VirtualTable {
 		"replication_queue":  e.defineQueue(),
 		"restores":           e.defineRestores(),
 		"settings":           defineSettings(),
+		"streams":            e.defineStreams(),
 		"tables":             e.defineTables(),
 	}
 }

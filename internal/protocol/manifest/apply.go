@@ -101,7 +101,9 @@ func (m *Manifest) applyDrop(ranges []Range, isExpired bool) (changed []string) 
 
 // applyVoid replaces each range by its survivors, and by tombstones for the block numbers between them.
 func (m *Manifest) applyVoid(voids []Void) (changed []string) {
-	m.VoidedAt = m.Index()
+	if m.VoidedAt = m.Index(); m.NeedsInspection() {
+		m.Consumed, m.EndTags = nil, nil // They are read again from the remaining files.
+	}
 	for _, void := range voids {
 		partition, start, end, found := m.findExactParts(void.Range)
 		if !found {

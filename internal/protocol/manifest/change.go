@@ -1,7 +1,6 @@
 package manifest
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -94,14 +93,11 @@ func (m *Manifest) applyChange(change *Change) (changed []string) {
 	if change.PreviousVersion != m.Version || change.Version < m.Version {
 		return nil
 	}
+	m.applyStreamChange(change)
 	m.Version, m.FenceVersion = change.Version, max(m.FenceVersion, change.FenceVersion)
 	m.IsUncertain = m.IsUncertain && !change.IsConfirmed
 	if change.Definition != nil {
 		m.Definition, m.GenerationID = change.Definition, change.GenerationID
-	}
-	m.StreamPause = cmp.Or(change.StreamPause, m.StreamPause)
-	for _, offsets := range change.Consumed {
-		m.addConsumed(offsets.Name, offsets.Tag, offsets.OffsetRange)
 	}
 	for _, expired := range change.Expired {
 		changed = append(changed, m.applyVoid([]Void{{Range: expired}})...)

@@ -20,11 +20,12 @@ const (
 
 // chunk is one self-contained piece of a checkpoint.
 type chunk struct {
-	Summary    *Summary           `cbor:"1,keyasint,omitempty"`
-	Epochs     []Position         `cbor:"2,keyasint,omitempty"`
-	Definition []byte             `cbor:"3,keyasint,omitempty"`
-	Partitions []partitionSection `cbor:"4,keyasint,omitempty"`
-	Streams    []streamSection    `cbor:"5,keyasint,omitempty"`
+	Summary         *Summary           `cbor:"1,keyasint,omitempty"`
+	Epochs          []Position         `cbor:"2,keyasint,omitempty"`
+	Definition      []byte             `cbor:"3,keyasint,omitempty"`
+	Partitions      []partitionSection `cbor:"4,keyasint,omitempty"`
+	Streams         []streamSection    `cbor:"5,keyasint,omitempty"`
+	UnadoptedRanges []Range            `cbor:"6,keyasint,omitempty"`
 }
 
 // partitionSection holds up to partsPerSection parts. Only a partition's first section has tombstones.
@@ -110,6 +111,7 @@ func Decode(chunks [][]byte) (*Manifest, error) {
 		}
 		m.Epochs = append(m.Epochs, decoded.Epochs...)
 		m.Definition = append(m.Definition, decoded.Definition...)
+		m.UnadoptedRanges = append(m.UnadoptedRanges, decoded.UnadoptedRanges...)
 		for _, section := range decoded.Streams {
 			m.addConsumed(section.Name, section.EndTag, section.Consumed...)
 		}

@@ -80,10 +80,12 @@ type Manifest struct {
 	Epochs     []Position // The first position of each epoch in the history, ascending.
 	Definition []byte     // The JSON of the schema.Table. It is replaced, not modified.
 	Partitions map[string]*Partition
-	// Consumed holds the offsets that the entries have consumed, by stream. Drops and voids never shrink it.
+	// Consumed holds the offsets that the entries have consumed, by stream. Drops and voids never shrink it after the inspection of a history from part files.
 	Consumed map[string]schema.OffsetSet
 	// EndTags holds the schema.StreamRange.Tag of the highest consumed offset of each stream, unless it is 0.
 	EndTags map[string]uint32
+	// UnadoptedRanges holds what a history from part files had voided when it took Consumed from the other files.
+	UnadoptedRanges []Range
 }
 
 // Summary holds the fields of a Manifest that have a bounded size.
@@ -122,6 +124,8 @@ type Summary struct {
 	// Refusals is replaced, not modified.
 	Refusals    []RefusalPeriod `cbor:"25,keyasint,omitempty"`
 	StreamPause StreamPause     `cbor:"70,keyasint,omitzero"` // The last one, which RESUME STREAMS can have ended.
+	// HasAdoptedBatches says that a history from part files has found offsets in them. See UnadoptedRanges.
+	HasAdoptedBatches bool `cbor:"71,keyasint,omitempty"`
 }
 
 // New returns the manifest of an empty log.

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -34,7 +35,7 @@ type streamSection struct {
 	EndTag   uint32           `cbor:"3,keyasint,omitempty"`
 }
 
-// addConsumed records offsets of one stream, whose highest has tag. Nothing ever removes them from a history.
+// addConsumed records offsets of one stream, whose highest has tag.
 func (m *Manifest) addConsumed(name string, tag uint32, offsets ...schema.OffsetRange) {
 	if m.Consumed == nil {
 		m.Consumed, m.EndTags = map[string]schema.OffsetSet{}, map[string]uint32{}
@@ -46,6 +47,34 @@ func (m *Manifest) addConsumed(name string, tag uint32, offsets ...schema.Offset
 	if m.EndTags[name] = tag; tag == 0 {
 		delete(m.EndTags, name)
 	}
+}
+
+func (m *Manifest) applyStreamChange(change *Change) {
+	m.StreamPause = cmp.Or(change.StreamPause, m.StreamPause)
+	for _, offsets := range change.Consumed {
+		m.addConsumed(offsets.Name, offsets.Tag, offsets.OffsetRange)
+	}
+	if !m.NeedsInspection() || change.Version == 0 || m.Consumed == nil {
+		return
+	}
+	m.HasAdoptedBatches = true
+	for _, partition := range m.ListPartitions() {
+		for _, tombstone := range partition.Tombstones {
+			m.UnadoptedRanges = append(m.UnadoptedRanges, Range{Partition: partition.ID, Min: tombstone.Min, Max: tombstone.Max})
+		}
+	}
+}
+
+// HasConsumedWith reports whether write proves that the history has consumed the offsets of its batch with that batch.
+func (m *Manifest) HasConsumedWith(write BlockWrite) bool {
+	if m.HasIndexedHistory(write.Position) {
+		return true
+	}
+	isAdopted := func(partition string) bool {
+		rows := write.GetRange(partition)
+		return !slices.ContainsFunc(m.UnadoptedRanges, func(unadopted Range) bool { return unadopted.Overlaps(partition, rows.Min, rows.Max) })
+	}
+	return m.HasAdoptedBatches && m.Contains(write.Position) && !write.isOlderThan(m.RebuiltIn) && slices.ContainsFunc(write.Partitions, isAdopted)
 }
 
 // ListStreamRanges returns the offsets that the insert consumes.
@@ -67,6 +96,9 @@ func (w *chunkWriter) addStreams(m *Manifest) {
 		}
 	}
 	w.flush()
+	for ranges := range slices.Chunk(m.UnadoptedRanges, rangesPerSection) {
+		w.chunks = append(w.chunks, EncodeValue(chunk{UnadoptedRanges: ranges}))
+	}
 }
 
 // RangeCause says why a shard does not write a batch of a stream.

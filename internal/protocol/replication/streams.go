@@ -44,8 +44,9 @@ func (g *Group) addStreamRecovery(change *manifest.Change) *manifest.Change {
 		return change
 	}
 	if g.manifest.NeedsInspection() {
-		if consumed := g.indexing.inspection.Batches.ListUnlogged(g.manifest); consumed != nil {
-			return &manifest.Change{Consumed: consumed}
+		change.Consumed = g.indexing.inspection.Batches.ListUnlogged(g.manifest)
+		if maxCount := max(g.config.Limits.MaxBatchBytes/4/stream.MaxRangeBytes, 1); len(change.Consumed) > maxCount {
+			return &manifest.Change{Consumed: change.Consumed[:maxCount]}
 		}
 	}
 	change.StreamPause = stream.PlanPause(g.manifest, g.table, change, g.MayLackDrops())

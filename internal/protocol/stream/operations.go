@@ -49,7 +49,7 @@ func Apply(catalog schema.StreamCatalog, version uint64, operations []Operation)
 		placement := GetPlacement(catalog, operation.Name)
 		switch operation.Kind {
 		case Release:
-			placement.ReleaseVersion, placement.TargetShard = version, operation.Shard
+			placement.ReleaseVersion, placement.TargetShard, catalog.LastMoveVersion = version, operation.Shard, version
 		case Bind:
 			placement.Segments = placement.assignOffsets(schema.OffsetRange{From: operation.Offsets.From, To: Unbounded}, operation.Shard)
 			placement.ReleaseVersion, placement.TargetShard, placement.StartTag = 0, 0, operation.Tag

@@ -9,8 +9,8 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
-// maxRebuiltRanges keeps a manifest.Change within one registry transaction, even with the longest names.
-const maxRebuiltRanges = 2000
+// MaxRangeBytes bounds the encoded size of a schema.StreamRange.
+const MaxRangeBytes = MaxNameBytes + 32
 
 // FindPause returns why the shard with state refuses the batches of producers.
 func FindPause(state *manifest.Manifest, table *manifest.Table) manifest.PauseCause {
@@ -104,7 +104,7 @@ func (b *FileBatches) ListOverlappingFiles() (fileIndexes []int) {
 	return slices.Compact(fileIndexes)
 }
 
-// ListUnlogged returns the next offsets of the files that state lacks, as many as one entry can have.
+// ListUnlogged returns the offsets of the files that state lacks.
 func (b *FileBatches) ListUnlogged(state *manifest.Manifest) (unlogged []schema.StreamRange) {
 	for _, name := range slices.Sorted(maps.Keys(b.byName)) {
 		ranges := make([]schema.OffsetRange, len(b.byName[name]))
@@ -112,9 +112,7 @@ func (b *FileBatches) ListUnlogged(state *manifest.Manifest) (unlogged []schema.
 			ranges[index] = batch.OffsetRange
 		}
 		for _, offsets := range schema.OffsetSet(nil).Add(ranges...).Subtract(state.Consumed[name]) {
-			if unlogged = append(unlogged, schema.StreamRange{Name: name, OffsetRange: offsets}); len(unlogged) == maxRebuiltRanges {
-				return unlogged
-			}
+			unlogged = append(unlogged, schema.StreamRange{Name: name, OffsetRange: offsets})
 		}
 	}
 	return unlogged

@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
@@ -53,22 +52,6 @@ func selectStreams[Value any](selector Selector, all map[string]Value) map[strin
 	return selected
 }
 
-// DescribePause says why the streams of the table with quotedName are paused, and what to run. It is empty for manifest.NotPaused.
-func DescribePause(cause manifest.PauseCause, quotedName string) string {
-	const skipAdvice = "Producers would send the gaps that system.streams lists again, also those of dropped rows: close those with " +
-		"`ALTER TABLE %[1]s SKIP STREAM 'name' TO OFFSET n`, and then run `ALTER TABLE %[1]s RESUME STREAMS`"
-	switch cause {
-	case manifest.NotPaused:
-		return ""
-	case manifest.MissedRemoval:
-		return fmt.Sprintf("the streams are paused, because a forced restore had missed a drop, a detach or a change of the TTL. "+skipAdvice, quotedName)
-	case manifest.RebuiltFromParts:
-		return fmt.Sprintf("the streams are paused, because --from-parts has found only the offsets of rows that still exist. "+skipAdvice, quotedName)
-	}
-	return fmt.Sprintf("the streams are paused, because --abandon-ddl can have given up the move of a stream. "+
-		"Run `ALTER TABLE %s RESUME STREAMS`, which compares the catalog with every shard", quotedName)
-}
-
 // View is what a consumer that serves one shard has to send.
 type View struct {
 	// PauseReason is empty unless the shard refuses all batches. It names the statement to run.
@@ -79,9 +62,9 @@ type View struct {
 	snapshot *Snapshot
 }
 
-// NewView combines the snapshot of shard with the placements of table. See DescribePause for quotedName.
-func NewView(table *schema.Table, quotedName string, shard int, snapshot *Snapshot) *View {
-	return &View{PauseReason: DescribePause(snapshot.Pause, quotedName), catalog: table.GetStreamCatalog(), shard: shard, snapshot: snapshot}
+// NewView combines the snapshot of shard with the placements of table.
+func NewView(table *schema.Table, shard int, snapshot *Snapshot) *View {
+	return &View{PauseReason: DescribePause(snapshot.Pause, table), catalog: table.GetStreamCatalog(), shard: shard, snapshot: snapshot}
 }
 
 // ListNames returns the streams of which the shard has consumed offsets, sorted.
@@ -138,17 +121,26 @@ func GetProgress(catalog schema.StreamCatalog, name string, snapshots map[int]*S
 	return progress
 }
 
-// GetFirstRange returns the first run of closed offsets, at whose end a producer resumes. It is zero for a new stream.
-func (p Progress) GetFirstRange() schema.OffsetRange {
+// GetFirstOffset returns the lowest closed offset, or 0.
+func (p Progress) GetFirstOffset() uint64 {
 	if len(p.Closed) == 0 {
-		return schema.OffsetRange{}
+		return 0
 	}
-	return p.Closed[0]
+	return p.Closed[0].From
 }
+
+// FindGap returns the first run of offsets from start that one batch can have: they are not closed, and in one segment.
+func (p Progress) FindGap(start uint64) schema.OffsetRange {
+	gap := p.Closed.ListGaps(schema.OffsetRange{From: start, To: Unbounded})[0]
+	return gap.Intersect(p.getSegmentRange(p.findSegment(gap.From)))
+}
+
+// GetNextGap returns where a producer resumes.
+func (p Progress) GetNextGap() schema.OffsetRange { return p.FindGap(p.GetFirstOffset()) }
 
 // ListGaps returns the unconsumed offsets between consumed ones.
 func (p Progress) ListGaps() schema.OffsetSet {
-	return p.Closed.ListGaps(schema.OffsetRange{From: p.GetFirstRange().To, To: p.Closed.GetEnd()})
+	return p.Closed.ListGaps(schema.OffsetRange{From: p.GetFirstOffset(), To: p.Closed.GetEnd()})
 }
 
 // GetLag returns the number of offsets by which the source was last seen ahead.

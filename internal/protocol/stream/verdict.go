@@ -49,11 +49,10 @@ func (s Shard) Decide(block manifest.Block, byID manifest.Verdict, indexed []man
 	return manifest.Verdict{Kind: manifest.RefusedRange, Range: refusal}
 }
 
-// hasLogged reports whether an entry of the history has consumed the offsets of block with this batch. A history from
-// part files has voided the overlapping batches that it adopted, so their records prove nothing.
+// hasLogged reports whether the history has consumed the offsets of block with this batch.
 func (s Shard) hasLogged(block manifest.Block, indexed []manifest.BlockWrite) bool {
 	return block.SourcePosition != manifest.Position{} && s.State.HasIndexedHistory(block.SourcePosition) ||
-		slices.ContainsFunc(indexed, func(write manifest.BlockWrite) bool { return s.State.HasIndexedHistory(write.Position) })
+		slices.ContainsFunc(indexed, s.State.HasConsumedWith)
 }
 
 func (s Shard) findRefusal(block manifest.Block) manifest.RangeRefusal {

@@ -114,6 +114,9 @@ func (g *groupClient) deduplicateLocked(block manifest.Block) (manifest.Verdict,
 		return manifest.Verdict{}, nil, err
 	}
 	verdict, existing := identity.Decide(g.Machine.Manifest(), block, indexed)
+	if block.IsFromFile {
+		verdict = g.Machine.GetStreamShard().Decide(block, verdict, indexed)
+	}
 	return verdict, existing, nil
 }
 

@@ -127,6 +127,8 @@ func (g *Backups) loadBackup(ctx context.Context, request BackupRequest, directo
 	if len(r.table.Deduplication.DroppedColumns) > 0 {
 		r.role, r.checkSelections = reservation.SalvageWrite, r.checkNotRetried
 	}
+	var refused *replay.Candidate
+	r.observeRefusal = func(candidate replay.Candidate) { refused = &candidate }
 	conflicting, err := r.replayFiles(ctx, files)
 	if err == nil && conflicting == nil {
 		err = g.checkSkippedInserts(ctx, r.files)
@@ -143,6 +145,9 @@ func (g *Backups) loadBackup(ctx context.Context, request BackupRequest, directo
 			"or an equal one without a token, beside which allow_non_empty_tables = 1 loads it unless that can be its retry; all other inserts were loaded. "+
 			"If a default such as now() selects the partition, an insert of 9e569eb or earlier loads only whole, once all its partitions are dropped",
 			conflicting[0].Name)
+	case err == nil && refused != nil:
+		return errcode.New(errcode.IncorrectData, "%s holds %s from before a forced restore, which the table has consumed with other batches, or which "+
+			"belong to a paused or moved stream; all other inserts were loaded", refused.Shares[0].File.Name, refused.Block.Stream)
 	case err == nil && len(hasRetriedInsert) > 0:
 		return errcode.New(errcode.IncorrectData, "%d files hold an insert that a client has sent again with the same insert_fallback_token after a DROP COLUMN; "+
 			"the table has that retry, and all other inserts were loaded. The node's log names each file", len(hasRetriedInsert))

@@ -164,7 +164,7 @@ func (p *salvagePass) visitHeldInserts(ctx context.Context, files []*replay.File
 		var shares []equalInsert
 		for index, block := range batch.Blocks {
 			var verdict manifest.Verdict
-			if verdict, _, err = p.deduplicateLocally(block); err != nil {
+			if verdict, _, err = p.deduplicateLocally(batch.OfferBlock(index)); err != nil {
 				return err
 			}
 			candidates[index] = batch.GetCandidate(index, verdict)
@@ -183,7 +183,7 @@ func (p *salvagePass) visitHeldInserts(ctx context.Context, files []*replay.File
 			candidates[blockIndexes[file]].HasOtherAttempt = true
 		}
 		for _, candidate := range candidates {
-			if decision := replay.ClassifyInsert(candidate, p.history); decision.Action == replay.Hold {
+			if decision := replay.ClassifyInsert(candidate, p.history); decision.Reason.IsHeld() {
 				visit(candidate, decision.Reason)
 			}
 		}
@@ -219,7 +219,9 @@ func (p *salvagePass) reviewHeldFiles(ctx context.Context, visit func(replay.Can
 	}
 	for _, file := range settled {
 		switch {
+		case reasons[file].IsHeld():
 		case reasons[file] != "":
+			err = errors.Join(err, p.keepFile(file, reasons[file]))
 		case held.hasDiscardedShare[file]:
 			err = errors.Join(err, p.keepFile(file, replay.Discarded))
 		default:

@@ -12,6 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/protocol/reservation"
+	"lodestone.example/lodestone.git/internal/protocol/stream"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/merge"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -36,6 +37,8 @@ type replayer struct {
 	isWithheld func(replay.Batch, shard.Selection) bool
 	// observeSaved, if not nil, gets each insert of a committed batch that has no conflict.
 	observeSaved func(replay.Candidate)
+	// observeRefusal gets each batch of a stream that the group has refused.
+	observeRefusal func(replay.Candidate)
 	// checkSelections, if not nil, can refuse a batch while its ticket is open.
 	checkSelections func(context.Context, *schema.Table, replay.Batch, []shard.Selection) error
 }
@@ -72,7 +75,7 @@ func (r *replayer) scanFile(ctx context.Context, path string) (*replay.File, err
 	}
 	handle := r.group.Files.CreateHandle(path, expected)
 	file, err := r.describeFile(ctx, handle)
-	r.handles[file], file.MaxIndex = handle, expected.Max
+	r.handles[file], file.MaxIndex, file.Epoch = handle, expected.Max, expected.Epoch
 	if err == nil {
 		err = file.ScanInserts(func(insert replay.Insert) error {
 			file.ScannedVersion = max(file.ScannedVersion, insert.TableVersion)
@@ -112,7 +115,7 @@ func (r *replayer) reportProgress(ctx context.Context) error {
 func GetBlock(insert part.Insert) manifest.Block {
 	return manifest.Block{ID: insert.BlockID, BlockIdentity: manifest.BlockIdentity{
 		ContentHash: insert.ContentHash, PartitionCount: insert.PartitionCount, PartitionSetHash: insert.PartitionSetHash,
-		Generation: insert.Generation, HasAlias: insert.HasAlias, HasAssignmentHash: insert.HasAssignmentHash, Keys: insert.Keys,
+		Generation: insert.Generation, HasAlias: insert.HasAlias, HasAssignmentHash: insert.HasAssignmentHash, Keys: insert.Keys, Stream: insert.Stream,
 	}}
 }
 
@@ -150,7 +153,8 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 		for _, source := range sources {
 			partitionIDs = append(partitionIDs, source.Partition)
 		}
-		blocks[index].IsReplayed, blocks[index].SourceSeconds = batch.IsReplayed(index), batch.SourceSeconds[batch.Blocks[index]]
+		blocks[index] = batch.OfferBlock(index)
+		blocks[index].SourceSeconds = batch.SourceSeconds[batch.Blocks[index]]
 		blocks[index].IsReloaded = slices.ContainsFunc(sources, func(file *replay.File) bool { return r.droppedFiles[file] })
 		blocks[index].OriginRule = r.getOriginRule(sources)
 		if blocks[index].Keys.OriginID == 0 && blocks[index].HasContentID() {
@@ -181,7 +185,11 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 	})
 	var equalIndexes []int // Of the blocks without an origin whose generation a later equal insert has.
 	for index, outcome := range outcomes {
+		refused, isRefused := errors.AsType[*stream.RefusalError](outcome.Err)
+		isRefused = isRefused && refused.Refusal.Cause != manifest.UndecidedRange
 		switch isConflict := errors.Is(outcome.Err, shard.ErrTokenConflict); {
+		case isRefused:
+			r.observeRefusal(batch.GetCandidate(index, manifest.Verdict{Kind: manifest.RefusedRange, Range: refused.Refusal}))
 		case isConflict && blocks[index].IsReloaded && blocks[index].Keys.OriginID == 0 && blocks[index].HasContentID() && !batch.IsRenumbered:
 			equalIndexes = append(equalIndexes, index)
 		case isConflict || errors.Is(outcome.Err, shard.ErrMovedPartitions), isMixed[index] && (outcome.Err == nil || errors.Is(outcome.Err, shard.ErrDetached)):

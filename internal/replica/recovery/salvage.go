@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -154,7 +153,7 @@ func (p *salvagePass) salvagePendingFiles(ctx context.Context) error {
 		return err
 	}
 	hasEqualInsert, err := p.findOtherAttempts(ctx, slices.DeleteFunc(slices.Clone(files), func(file *replay.File) bool {
-		return file.Evidence == replay.NeverAcknowledged || reasons[file] != ""
+		return file.Evidence == replay.NeverAcknowledged || reasons[file].IsHeld()
 	}), manifest.Block.HasContentID, p.findExistingRows)
 	if err == nil && len(reasons) > 0 {
 		err = p.waitForCommittedEntries(ctx)
@@ -196,7 +195,7 @@ func (p *salvagePass) offerFiles(ctx context.Context, files []*replay.File, isAp
 		decision := replay.ClassifyInsert(candidate, p.history)
 		for _, share := range candidate.Shares {
 			if decision.Action == replay.Hold {
-				reasons[share.File] = cmp.Or(reasons[share.File], decision.Reason)
+				reasons[share.File] = reasons[share.File].Join(decision.Reason)
 			}
 		}
 		return decision.Action == replay.Hold
@@ -205,13 +204,14 @@ func (p *salvagePass) offerFiles(ctx context.Context, files []*replay.File, isAp
 		return holdFiles(batch.GetSelectedCandidate(selection))
 	}
 	p.observeSaved = func(candidate replay.Candidate) { holdFiles(candidate) }
+	p.observeRefusal = p.observeSaved
 	replay.SortByEvidence(files)
 	conflicting, err := p.replayFiles(ctx, files)
 	for _, file := range conflicting {
-		reasons[file] = cmp.Or(reasons[file], replay.Conflict)
+		reasons[file] = reasons[file].Join(replay.Conflict)
 	}
 	for file := range hasRetryElsewhere {
-		reasons[file] = cmp.Or(reasons[file], replay.Equal)
+		reasons[file] = reasons[file].Join(replay.Equal)
 	}
 	return reasons, err
 }

@@ -14,6 +14,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/protocol/reservation"
+	"lodestone.example/lodestone.git/internal/protocol/stream"
 )
 
 // The limits of one InsertRequest, which keep its log entry within one registry transaction.
@@ -101,7 +102,13 @@ func (c *Client) Insert(ctx context.Context, request InsertRequest) []Outcome {
 	}
 	outcomes := slices.Repeat([]Outcome{{Err: err}}, len(request.Blocks))
 	for index := 0; index < len(outcomes) && err == nil; index++ {
-		outcomes[index] = getOutcome(i.decisions.GetResult(index))
+		result := i.decisions.GetResult(index)
+		if outcomes[index] = getOutcome(result); result.Kind == insertion.RefusedRange {
+			outcomes[index].Err = stream.NewRefusalError(request.Table, request.Blocks[index].Stream, result.Range)
+		}
+		if result.MayBeWritten {
+			outcomes[index].Err = errcode.New(errcode.UnknownStatusOfInsert, "an earlier attempt may have been saved, and a retry settles it; the last one: %v", outcomes[index].Err)
+		}
 	}
 	return outcomes
 }

@@ -67,6 +67,10 @@ type GroupStatus struct {
 	PartReadError  string `json:"part_read_error"` // A read of a part of any table hangs, or has failed recently.
 	// PartLimitError is the refusal of a leader for a partition or a table that has too many parts.
 	PartLimitError string `json:"part_limit_error"`
+	// Only a leader sets these. MisplacedOffsets describes some of stream.Shard.ListMisplaced.
+	HasStreams       bool                `json:"has_streams,omitempty"`
+	StreamPause      manifest.PauseCause `json:"stream_pause,omitempty"`
+	MisplacedOffsets string              `json:"misplaced_offsets,omitempty"`
 
 	Version             uint64 `json:"version"`
 	LastIndex           uint64 `json:"last_index"`

@@ -25,18 +25,21 @@ const (
 // Settings is a plain value. Start from Default, and copy it for each statement.
 type Settings struct {
 	// Inserts.
-	InsertDeduplicationToken string
-	InsertDeduplicate        bool
-	InsertIsFirstAttempt     bool
-	InsertFallbackToken      string
-	DeduplicateInsert        string
-	DeduplicateInsertSelect  string
-	AsyncInsert              bool
-	AsyncInsertDeduplicate   bool
-	InsertAllowsMaterialized bool
-	MaxPartitionsPerInsert   uint64
-	InsertShardID            int // From 1. 0 routes by block ID.
-	Priority                 int // 0 means none. Among other values, lower is more urgent.
+	InsertDeduplicationToken                                string
+	InsertDeduplicate                                       bool
+	InsertIsFirstAttempt                                    bool
+	InsertFallbackToken                                     string
+	DeduplicateInsert                                       string
+	DeduplicateInsertSelect                                 string
+	AsyncInsert                                             bool
+	AsyncInsertDeduplicate                                  bool
+	InsertAllowsMaterialized                                bool
+	MaxPartitionsPerInsert                                  uint64
+	InsertShardID                                           int // From 1. 0 routes by block ID.
+	InsertStreamIsEmpty                                     bool
+	InsertStream                                            string
+	InsertStreamFrom, InsertStreamTo, InsertStreamSourceEnd uint64
+	Priority                                                int // 0 means none. Among other values, lower is more urgent.
 
 	// Queries. A limit of 0 means none, or the default of the server.
 	ReadScope                   string

@@ -86,7 +86,7 @@ func makeIdentity(table *schema.Table, shardNumber int, partition *partitionRows
 func makePartInsert(block shard.Block, selection shard.Selection, rowCount uint64) part.Insert {
 	block.Keys.OriginID = selection.OriginID
 	return part.Insert{
-		BlockID: block.ID, ContentHash: block.ContentHash, HasAlias: block.HasAlias, Keys: block.Keys,
+		BlockID: block.ID, ContentHash: block.ContentHash, HasAlias: block.HasAlias, Keys: block.Keys, Stream: block.Stream,
 		PartitionCount: block.PartitionCount, PartitionSetHash: block.PartitionSetHash, HasAssignmentHash: block.HasAssignmentHash,
 		RowCount: rowCount, AttemptIDSum: max(rand.Uint64(), 1), Generation: selection.Generation, TableVersion: selection.TableVersion,
 		ClockSeconds: selection.ClockSeconds, ReservedIndex: selection.ReservedIndex,

@@ -9,6 +9,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/identity"
+	"lodestone.example/lodestone.git/internal/protocol/stream"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
 )
@@ -21,7 +22,7 @@ const (
 )
 
 // Commit saves the rows and ends the insert. The code of an error says whether the insert was refused, or
-// its outcome is unknown (UnknownStatusOfInsert). An insert without rows succeeds and writes nothing.
+// its outcome is unknown (UnknownStatusOfInsert). An insert without rows succeeds and writes nothing, except the offsets of a stream.
 // Nothing is saved once the client connection of ctx has closed.
 func (i *Insert) Commit(ctx context.Context) (Result, error) {
 	defer i.Abort()
@@ -31,8 +32,11 @@ func (i *Insert) Commit(ctx context.Context) (Result, error) {
 	if i.deferredError != nil {
 		return i.settleInputError(ctx)
 	}
-	if i.result.RowCount == 0 {
+	if i.result.RowCount == 0 && i.input.Kind != identity.Stream {
 		return Result{}, nil
+	}
+	if err := i.admitOnce(0); err != nil {
+		return Result{}, err
 	}
 	timeout := insertTimeout + time.Duration(max(i.totalChargedBytes, i.result.RowCount*sortBytesPerRow))*insertTimeoutPerByte
 	ctx, cancel := context.WithTimeout(ctx, timeout-i.admission.waitTime)
@@ -57,6 +61,8 @@ func (i *Insert) Commit(ctx context.Context) (Result, error) {
 // saveRows selects the identity of the insert.
 func (i *Insert) saveRows(ctx context.Context) outcome {
 	switch {
+	case i.input.Kind == identity.Stream:
+		return i.saveStreamBatch(ctx)
 	case i.hasher == nil:
 		return i.saveIdentity(ctx, insertid.NewRandomIdentity())
 	case i.content != nil && !i.content.IsIdentifiedByToken():
@@ -118,9 +124,16 @@ func (i *Insert) writeRows(ctx context.Context, target insertid.Request) outcome
 	return i.settleRefusal(request, i.service.commitBuffered(request))
 }
 
+func (i *Insert) selectShard(target insertid.Identity) int {
+	if offsets := target.Stream; !offsets.IsZero() {
+		return stream.FindShard(i.table, offsets.Name, offsets.From)
+	}
+	return cmp.Or(i.options.ShardID, identity.SelectShard(target.RoutingID, i.table.ShardCount))
+}
+
 func (i *Insert) makeRequest(target insertid.Identity) insertid.Request {
 	return insertid.Request{
-		Identity: target, Table: i.table, Shard: cmp.Or(i.options.ShardID, identity.SelectShard(target.RoutingID, i.table.ShardCount)),
+		Identity: target, Table: i.table, Shard: i.selectShard(target),
 		PartitionIDs:   column.MapSlice(i.partitions, func(partition *partitionRows) string { return partition.id }),
 		AssignmentHash: i.assignment.ComputeHash(&i.input, len(i.partitions)),
 	}

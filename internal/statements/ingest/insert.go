@@ -28,6 +28,10 @@ type Options struct {
 	Deduplicate   bool // The settings let the table identify an insert without a Token by its content.
 	ShardID       int  // From 1. 0 routes by block ID.
 	Priority      int  // 0 is the most urgent.
+	// Stream, if not zero, makes the insert a batch of a stream. It replaces Deduplicate and FallbackToken.
+	Stream          schema.StreamRange
+	SourceEndOffset uint64 // See manifest.Block.
+	MustBeEmpty     bool   // insert_stream_is_empty.
 	// IsFallbackTokenUnused says that no earlier attempt with the FallbackToken can have been saved.
 	IsFallbackTokenUnused bool
 	// User is the result of currentUser() in a default.
@@ -91,6 +95,9 @@ func (s *Service) Begin(ctx context.Context, table *schema.Table, options Option
 		return nil, errcode.New(errcode.BadArguments, "insert_shard_id is %d, but table %s.%s has shards 1 to %d",
 			options.ShardID, table.Database, table.Name, table.ShardCount)
 	}
+	if err := s.checkStreamOptions(options); err != nil {
+		return nil, err
+	}
 	tableLayout, err := layout.GetForSession(table, options.User, s.config.NodeName)
 	if err != nil {
 		return nil, err
@@ -104,6 +111,8 @@ func (s *Service) Begin(ctx context.Context, table *schema.Table, options Option
 		return nil, err
 	}
 	switch insert.input.Kind {
+	case identity.Stream:
+		insert.hasher = insertid.NewHasher(&insert.input, nil)
 	case identity.Token:
 		insert.input.GetDigestSeed = sync.OnceValue(insert.selectDigestSeed)
 		insert.hasher = insertid.NewHasher(&insert.input, nil)
@@ -121,6 +130,8 @@ func (s *Service) Begin(ctx context.Context, table *schema.Table, options Option
 
 func selectKind(table *schema.Table, options Options) identity.Kind {
 	switch {
+	case !options.Stream.IsZero():
+		return identity.Stream
 	case options.Token == "" && options.Deduplicate && contentid.GetWindow(table) != manifest.Window{}:
 		return identity.Content
 	case options.Token != "" || options.FallbackToken != "":

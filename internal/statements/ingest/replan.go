@@ -50,6 +50,11 @@ func (i *Insert) replan(ctx context.Context, cause error) error {
 	if err != nil {
 		return err
 	}
+	return i.adoptDefinition(table)
+}
+
+// adoptDefinition moves the rows to table, if that is newer and gives the input the same meaning.
+func (i *Insert) adoptDefinition(table *schema.Table) error {
 	if table.Version <= i.table.Version || !i.hasSameMeaning(table) {
 		return i.createOutdatedError()
 	}

@@ -97,6 +97,7 @@ type Config struct {
 	PeerClient    *peer.Client
 	PeerServer    *peer.Server // New registers the handler of forwarded inserts.
 	Shards        Shards
+	Streams       StreamReader
 	FormatVersion clusterformat.Source
 	// FindTable returns this node's current definition of a table, or nil. It must not block.
 	FindTable func(uuid string) *schema.Table

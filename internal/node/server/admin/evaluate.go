@@ -284,6 +284,7 @@ func (e *evaluator) evaluateTable(table tableIdentity) {
 		}
 		e.evaluateWritableGroup(location, replicas)
 	}
+	e.evaluateStreams(table)
 	e.status.Tables = append(e.status.Tables, status)
 }
 

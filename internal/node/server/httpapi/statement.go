@@ -136,7 +136,7 @@ func (x *statement) runStatement() error {
 	case *sql.Set, *sql.Use:
 		return x.changeSession(parsed)
 	case *sql.Insert:
-		if x.settings.InsertDeduplicationToken == "" && x.settings.InsertFallbackToken == "" {
+		if x.settings.InsertDeduplicationToken == "" && x.settings.InsertFallbackToken == "" && x.settings.InsertStream == "" {
 			if err := x.checkRepeatedInsert(); err != nil {
 				return err
 			}
@@ -205,12 +205,16 @@ func (x *statement) runInsert(parsed *sql.Insert, dataPrefix string) error {
 			return err
 		}
 	}
+	// After a dropped connection, some clients repeat an insert without its body and trust the status.
+	isStream := insert.Input().Kind == identity.Stream
+	if isStream && !content.hasContent && !x.settings.InsertStreamIsEmpty {
+		return errcode.New(errcode.NoDataToInsert, "the INSERT has no data; to consume offsets without rows, set insert_stream_is_empty = 1")
+	}
 	result, err := insert.Commit(ctx)
 	if err != nil {
 		return err
 	}
-	if result.RowCount == 0 && !content.hasContent {
-		// After a dropped connection, some clients repeat an insert without its body and trust the status.
+	if result.RowCount == 0 && !content.hasContent && !isStream {
 		return errcode.New(errcode.NoDataToInsert, "the INSERT has no data")
 	}
 	x.recordResult(engine.Result{Duplicate: result.Duplicate, WrittenRows: result.RowCount, WrittenBytes: result.SizeBytes})

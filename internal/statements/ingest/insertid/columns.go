@@ -250,7 +250,9 @@ func (h *ColumnSetHasher) addStrings(hasher *columnHasher, t *column.Type, vecto
 	}
 	stream := h.takeNextStream(hasher)
 	_, _ = stream.fast.Write(h.hashes.Bytes()) // A hash cannot fail.
-	h.digestStrings(stream.secure, vector)
+	if stream.secure != nil {
+		h.digestStrings(stream.secure, vector)
+	}
 }
 
 func (h *ColumnSetHasher) writeLengths(hasher *columnHasher, offsets []uint32) {

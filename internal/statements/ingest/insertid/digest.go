@@ -14,13 +14,14 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/simd"
+	"lodestone.example/lodestone.git/internal/protocol/identity"
 )
 
 // streamHasher hashes bytes twice: with XXH3 for block IDs and content hashes, and with a hash whose collisions a user cannot
 // construct for the digests that confirm them.
 type streamHasher struct {
 	fast   *xxh3.Hasher
-	secure hash.Hash
+	secure hash.Hash // Nil if no digest is needed.
 }
 
 func newStreamHasher(secure hash.Hash) *streamHasher {
@@ -43,6 +44,9 @@ func (s *Input) getDigestSeed() uint64 {
 
 // newSecureHash returns SHA-256, or with a seed HighwayHash, which is 8 times as fast (journal/token-digests.md). Both have 32 bytes.
 func (s *Input) newSecureHash() hash.Hash {
+	if s.Kind == identity.Stream { // Its content hash only reports a conflict, and decides nothing.
+		return nil
+	}
 	seed := s.getDigestSeed()
 	if seed == 0 {
 		return sha256.New()
@@ -56,8 +60,10 @@ func (s *Input) newSecureHash() hash.Hash {
 
 // Write never fails.
 func (h *streamHasher) Write(data []byte) (int, error) {
-	_, _ = h.fast.Write(data)
-	return h.secure.Write(data)
+	if h.secure != nil {
+		_, _ = h.secure.Write(data)
+	}
+	return h.fast.Write(data)
 }
 
 func appendStreamDigest(summary []byte, stream *streamHasher) []byte {

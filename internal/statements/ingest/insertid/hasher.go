@@ -50,6 +50,7 @@ func NewHasher(input *Input, digestKey *[16]byte) *Hasher {
 	h := &Hasher{input: input, values: newValueHasher()}
 	if input.IsUnordered {
 		h.values.unordered = newUnorderedHasher(digestKey)
+		h.values.unordered.skipsDigests = input.Kind == identity.Stream
 		return h
 	}
 	h.values.sortsMaps = hasMapColumn(table.Columns) || hasMapColumn(table.Deduplication.DroppedColumns)

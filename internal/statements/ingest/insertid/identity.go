@@ -26,8 +26,10 @@ type Identity struct {
 	RoutingID   schema.BlockID  // Selects the shard.
 	Keys        schema.InsertKeys
 	TokenID     schema.BlockID // See manifest.Block.
-	// IsPositional is that of manifest.Block.
-	IsPositional bool
+	// IsPositional, Stream and SourceEndOffset are those of manifest.Block.
+	IsPositional    bool
+	Stream          schema.StreamRange
+	SourceEndOffset uint64
 	// PrecedesFence says that only an insert from before the shard's fence can have this identity. See window.IsFenceInWindow.
 	PrecedesFence bool
 	// Refusal, if not nil, marks an identity whose rows can belong to this insert or to another. It is the outcome if the shard
@@ -66,8 +68,8 @@ func (r *Request) GetBlock() shard.Block {
 	return shard.Block{ID: r.BlockID, Window: r.Window, IsPositional: r.IsPositional, ExtendsFence: r.PrecedesFence, BlockIdentity: manifest.BlockIdentity{
 		ContentHash: cmp.Or(schema.ContentHash(r.AliasID), r.ContentHash), HasAlias: r.AliasID != schema.BlockID{}, Generation: r.Generation,
 		PartitionCount: uint32(len(r.PartitionIDs)), PartitionSetHash: cmp.Or(r.AssignmentHash, manifest.HashPartitionSet(r.PartitionIDs)),
-		HasAssignmentHash: r.AssignmentHash != 0, Keys: r.Keys,
-	}, StatementID: r.StatementID, TokenID: r.TokenID}
+		HasAssignmentHash: r.AssignmentHash != 0, Keys: r.Keys, Stream: r.Stream,
+	}, StatementID: r.StatementID, TokenID: r.TokenID, SourceEndOffset: r.SourceEndOffset}
 }
 
 // HasOutdatedLookups takes the shard.Selection.SalvageLookupTicket of the shard of r.

@@ -64,6 +64,9 @@ type Input struct {
 // GetToken returns the Token, or else the FallbackToken.
 func (s *Input) GetToken() string { return cmp.Or(s.Token, s.FallbackToken) }
 
+// hashesInput reports whether the bytes can identify a retry after a change of the columns. Offsets do that for a stream.
+func (s *Input) hashesInput() bool { return s.Kind == identity.Token || s.Kind == identity.Content }
+
 // CanSupply reports whether the statement can have a value for c.
 func (s *Input) CanSupply(c schema.Column) bool {
 	return !c.Hidden && (c.DefaultKind != schema.Materialized || s.AllowsMaterialized)
@@ -71,7 +74,7 @@ func (s *Input) CanSupply(c schema.Column) bool {
 
 // ListDroppedFields returns the dropped columns whose values identify the retry of an insert from before the drop.
 func (s *Input) ListDroppedFields() (fields []column.Field) {
-	if s.Kind == identity.Random || s.Columns != nil {
+	if !s.hashesInput() || s.Columns != nil {
 		return nil
 	}
 	for _, dropped := range slices.Backward(s.Table.Deduplication.DroppedColumns) {
@@ -94,7 +97,7 @@ func (s *Input) HashStream(formatName string, data io.Reader, options *format.Re
 	case name != "values" && !strings.HasPrefix(name, "json"):
 		s.framing = separatorFraming
 	}
-	if s.Kind == identity.Random {
+	if !s.hashesInput() {
 		return data
 	}
 	evaluateExpression := options.EvaluateExpression
@@ -112,7 +115,7 @@ func (s *Input) HashStream(formatName string, data io.Reader, options *format.Re
 
 // HashBlock is HashStream for a block of the native protocol.
 func (s *Input) HashBlock(fields []column.Field, block *column.Block) {
-	if s.Kind == identity.Random || s.Columns != nil {
+	if !s.hashesInput() || s.Columns != nil {
 		return
 	}
 	if s.hasher == nil {

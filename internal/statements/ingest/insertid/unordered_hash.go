@@ -16,9 +16,10 @@ import (
 // the rows. It is slower than ColumnSetHasher, and serves the result of a query, whose order changes with merges,
 // replicas and threads. Block IDs derived from this hash are stored: a change to it makes old inserts look new.
 type unorderedHasher struct {
-	high, low  uint64
-	digestSums [sha256.Size / 8]uint64 // Of the words of each row's SHA-256.
-	rowBytes   []byte
+	high, low    uint64
+	digestSums   [sha256.Size / 8]uint64 // Of the words of each row's SHA-256.
+	rowBytes     []byte
+	skipsDigests bool
 	// A user who chooses the rows can make two such sums equal, but cannot compute keyedSum, of the encrypted SHA-256 of each row.
 	cipher    cipher.Block // Nil without a key.
 	keyedSum  uint64
@@ -55,6 +56,9 @@ func (h *unorderedHasher) addRows(columns []schema.Column, supplied []column.Vec
 		}
 		hash := xxh3.Hash128(h.rowBytes)
 		h.high, h.low = h.high+hash.Hi, h.low+hash.Lo
+		if h.skipsDigests {
+			continue
+		}
 		h.rowDigest = sha256.Sum256(h.rowBytes)
 		digest := h.rowDigest[:]
 		for index := range h.digestSums {

@@ -1,0 +1,78 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/stream"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/settings"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+	"lodestone.example/lodestone.git/internal/statements/query"
+	"lodestone.example/lodestone.git/internal/statements/streams"
+)
+
+func (x *execution) alterStreams(ctx context.Context, statement *sql.AlterTable) error {
+	if err := x.config.Host.GetFormatVersion().Require(clusterformat.Version4, string(statement.Commands[0].Kind)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(x.settings.DistributedDDLTaskTimeout, settings.Default().DistributedDDLTaskTimeout))
+	defer cancel()
+	table, err := x.resolveCurrentTable(ctx, statement.Table)
+	if err != nil {
+		return err
+	}
+	return x.config.Streams.Alter(ctx, table, statement.Commands)
+}
+
+type streamRow = *tableItem[streams.Status]
+
+// listStreams describes the whole cluster, unlike the other system tables. It fails rather than omit a stream.
+func (e *Engine) listStreams(ctx context.Context, request query.VirtualRead) ([]streamRow, error) {
+	if e.config.Host.GetFormatVersion() < clusterformat.Version4 {
+		return nil, nil
+	}
+	state, err := e.config.Catalog.GetListableState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var rows []streamRow
+	for _, listed := range state.ListTables() {
+		// A producer can look a stream up under the name into which it inserts.
+		table, err := state.Resolve(ddl.GetName(listed.Definition))
+		if err != nil || !matchesTable(request, listed.Definition) || !listed.IsStored() && request.Equalities["table"] == "" {
+			continue
+		}
+		statuses, err := e.config.Streams.Read(ctx, table, request.Equalities["name"])
+		if err != nil {
+			return nil, err
+		}
+		for _, status := range statuses {
+			rows = append(rows, &tableItem[streams.Status]{listed.Definition, status})
+		}
+	}
+	return rows, nil
+}
+
+func (e *Engine) defineStreams() *query.VirtualTable {
+	type row = streamRow
+	formatRanges := func(ranges schema.OffsetSet) []string { return column.MapSlice(ranges, schema.OffsetRange.String) }
+	hasSourceEnd := func(r row) bool { return r.item.SourceEndOffset != 0 }
+	return newVirtualTable(e.listStreams, prependTableColumns([]rowColumn[row]{
+		stringColumn("name", func(r row) string { return r.item.Name }),
+		uint64Column("next_offset", func(r row) uint64 { return r.item.GetNextGap().From }),
+		nullableColumn(uint64Column("gap_end", func(r row) uint64 { return r.item.GetNextGap().To }), func(r row) bool { return r.item.GetNextGap().To != stream.Unbounded }),
+		uint64Column("first_offset", func(r row) uint64 { return r.item.GetFirstOffset() }),
+		uint64Column("end_offset", func(r row) uint64 { return r.item.Closed.GetEnd() }),
+		stringArrayColumn("gaps", func(r row) []string { return formatRanges(r.item.ListGaps()) }),
+		uint64Column("skipped_to", func(r row) uint64 { return r.item.SkippedTo }),
+		nullableColumn(uint64Column("lag", func(r row) uint64 { return r.item.GetLag() }), hasSourceEnd),
+		uint32Column("shard", func(r row) int { return r.item.GetOpenSegment().Shard }),
+		uint32Column("target_shard", func(r row) int { return r.item.TargetShard }),
+		stringColumn("pause_reason", func(r row) string { return stream.DescribePause(r.item.Pause, r.table) }),
+		stringArrayColumn("doubled_ranges", func(r row) []string { return formatRanges(r.item.Doubled) }),
+	})...)
+}

@@ -1,0 +1,60 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+
+	"lodestone.example/lodestone.git/internal/foundation/clientconn"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/stream"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+)
+
+// Confirm returns once this node's copy has every entry that was committed before the call.
+func (c *Catalog) Confirm(ctx context.Context) error {
+	if _, err := c.confirmWithRetries(ctx); err != nil {
+		return errcode.New(errcode.TableIsReadOnly, "the catalog is unavailable: %w", err)
+	}
+	return nil
+}
+
+// AlterStreams commits a statement with commands for streams. Unlike Execute it waits for no shard, because a stream must be able
+// to move while an unrelated shard is down. Such a statement can be repeated. See ddl.Request.StreamSnapshots for snapshots.
+func (c *Catalog) AlterStreams(ctx context.Context, statement *sql.AlterTable, snapshots map[int]*stream.Snapshot) error {
+	var planError error
+	checkClient := func() error { return cmp.Or(ctx.Err(), clientconn.Check(ctx)) }
+	err := c.commitStreamChange(ctx, checkClient, func(state *ddl.State) *ddl.Change {
+		var entry ddl.Entry
+		entry, planError = ddl.Plan(state, ddl.Request{FormatVersion: c.config.FormatVersion, Statement: statement, StreamSnapshots: snapshots})
+		return entry.Change
+	})
+	return cmp.Or(err, planError)
+}
+
+// BindStreams ends the handovers of a table whose release snapshots show.
+func (c *Catalog) BindStreams(ctx context.Context, tableUUID string, snapshots map[int]*stream.Snapshot) error {
+	plan := func(state *ddl.State) *ddl.Change { return state.PlanStreamBinds(tableUUID, snapshots) }
+	if plan(c.GetState()) == nil {
+		return nil
+	}
+	return c.commitStreamChange(ctx, nil, plan)
+}
+
+func (c *Catalog) commitStreamChange(ctx context.Context, checkClient func() error, plan func(*ddl.State) *ddl.Change) error {
+	isProposed, err := c.commit(ctx, checkClient, func(state *ddl.State, confirmed confirmation) (*ddl.Change, error) {
+		if confirmed.Divergence != "" {
+			return nil, errcode.New(errcode.TableIsReadOnly, "%s", confirmed.Divergence)
+		}
+		return plan(state), nil
+	})
+	switch {
+	case err != nil && isProposed:
+		return newUnfinishedError("the statement may or may not take effect when the catalog is available again", nil, err)
+	case err != nil:
+		return errcode.New(errcode.TableIsReadOnly, "the catalog is unavailable, and the statement was not executed: %w", err)
+	case isProposed:
+		c.notifyNodes(ctx, c.current.Load().history.GetHead(), false)
+	}
+	return nil
+}

@@ -1,0 +1,144 @@
+package streams
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+func TestOffsetsSurviveWipeRollbackAndRestart(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	f.save("s", 0, 10)
+	snapshotPath := filepath.Join(t.TempDir(), "snapshot")
+	require.NoError(t, f.SaveSnapshot(t.Context(), snapshotPath))
+	f.save("s", 10, 20)
+	require.NoError(t, f.RestoreSnapshot(t.Context(), snapshotPath))
+	f.requireOverlap("s", 10, 25, 20)
+	f.save("s", 20, 30)
+	killNodes(f.Nodes...)
+	f.wipeRegistry()
+	f.startNodes(f.Nodes...)
+	f.requireResult(selectStream("next_offset", "s"), "30")
+	f.requireOverlap("s", 25, 35, 30)
+	f.requireOffsets("s", 0, 30)
+}
+
+// forkWithout runs abandoned while the third replica is down, and then continues from that replica without the first, which it returns.
+func (f *fixture) forkWithout(abandoned func(), flags string) (holder *clustertest.Node) {
+	f.t.Helper()
+	holder, erased, survivor := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.waitUntilHealthy()
+	survivor.Kill()
+	abandoned()
+	holder.MustExecuteWithRetries(f.t, client.Request{Query: "SYSTEM SYNC REPLICA events"})
+	holder.Kill()
+	require.NoError(f.t, erased.Erase())
+	f.wipeRegistry()
+	f.startNodes(erased, survivor)
+	f.waitForCommand("restore --assume-lost "+holder.Name+" "+flags, 0, "")
+	f.node = survivor
+	return holder
+}
+
+// The producer sends one abandoned batch again with other boundaries, one in part, and one not at all.
+func TestSalvageFillsGapsOfFork(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	f.query("SYSTEM STOP MERGES events")
+	f.save("s", 0, 10)
+	holder := f.forkWithout(func() {
+		f.save("s", 10, 20)
+		f.save("s", 20, 30)
+		f.save("s", 30, 40)
+	}, "--abandon-ddl")
+	f.requireError(buildBatch("s", 10, 15), errcode.TableIsReadOnly, "RESUME STREAMS")
+	f.waitForCommand("status", 3, "ALTER TABLE default.events RESUME STREAMS")
+	f.query("ALTER TABLE events RESUME STREAMS")
+	f.requireResult(selectStream("next_offset, pause_reason", "s"), "10\t")
+	f.save("s", 10, 17)
+	f.save("s", 17, 24)
+	f.startNodes(holder)
+	f.node.WaitForResult(t, selectStream("next_offset, gap_end, end_offset", "s"), "24\t30\t40")
+	f.waitForCommand("salvage list", 2, "overlap")
+	f.save("s", 24, 30)
+	f.waitUntilHealthy()
+	f.requireOffsets("s", 0, 40)
+	holder.WaitForResult(t, "SELECT count() FROM system.detached_parts WHERE reason = 'salvage-superseded'", "4")
+}
+
+// The other shards keep the catalog, so only the first one forks.
+func TestForkThatMissedDropPausesStreams(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 3)
+	f.query("ALTER TABLE events MOVE STREAM 's' TO SHARD 1, MOVE STREAM 'other' TO SHARD 2")
+	f.save("s", 0, 10)
+	holder := f.forkWithout(func() {
+		f.save("s", 10, 20)
+		f.query("ALTER TABLE events DROP PARTITION 0")
+	}, "")
+	f.requireError(buildBatch("s", 10, 20), errcode.TableIsReadOnly, "had missed a drop")
+	f.requireError(client.Request{Query: "ALTER TABLE events MOVE STREAM 's' TO SHARD 2"}, errcode.BadArguments, "are paused")
+	f.save("other", 1, 2)
+	f.waitForCommand("status", 3, "SKIP STREAM")
+	f.startNodes(holder)
+	f.node.WaitForResult(t, selectStream("next_offset", "s"), "20")
+	f.query("ALTER TABLE events RESUME STREAMS")
+	f.save("s", 20, 22)
+	f.waitUntilHealthy()
+	f.requireResult("SELECT count(), uniqExact(id), countIf(id % 2 = 0) FROM events WHERE stream = 's'", "12\t12\t1")
+}
+
+func TestFromPartsRebuildsOffsets(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	f.save("s", 1, 10)
+	f.save("s", 10, 11)
+	f.save("s", 11, 20)
+	f.save("other", 1, 2)
+	f.query("OPTIMIZE TABLE events FINAL")
+	f.query("ALTER TABLE events DROP PARTITION 0")
+	f.waitUntilHealthy()
+	killNodes(f.Nodes...)
+	for _, node := range f.Nodes {
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "journal")))
+	}
+	f.wipeRegistry()
+	f.startNodes(f.Nodes...)
+	f.waitForCommand("restore --from-parts --keep-unproven", 0, "")
+	f.requireResult("SELECT name, next_offset, end_offset, pause_reason LIKE '%--from-parts%' FROM system.streams", "other\t2\t2\t1\ns\t10\t20\t1")
+	f.requireError(buildBatch("s", 10, 11), errcode.TableIsReadOnly, "RESUME STREAMS")
+	f.query("ALTER TABLE events SKIP STREAM 's' TO OFFSET 20, RESUME STREAMS")
+	f.requireOverlap("s", 10, 11, 20)
+	f.save("s", 20, 22)
+	f.waitUntilHealthy()
+	f.requireResult("SELECT count(), uniqExact(id) FROM events WHERE stream = 's'", "12\t12")
+}
+
+func TestDeadShardStopsOnlyItsStreams(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 3)
+	names := map[int]string{}
+	for _, name := range []string{"s0", "s1", "s2"} {
+		f.save(name, 0, 1)
+		names[f.readShard(name)] = name
+	}
+	name, waitingName := names[1], names[3]
+	killNodes(f.listReplicas(3)...)
+	f.save(name, 1, 10)
+	f.query(fmt.Sprintf("ALTER TABLE events MOVE STREAM '%s' TO SHARD 2", name))
+	f.save(name, 10, 20)
+	f.requireResult(selectStream("next_offset", name), "20")
+	if result, err := f.node.Execute(t, client.Request{Query: selectStream("next_offset", waitingName)}); !client.IsRetryable(err) {
+		t.Fatalf("the stream of a dead shard has the result %q and error %v, expected a retryable error", result.Text(), err)
+	}
+	f.startNodes(f.listReplicas(3)...)
+	f.requireOverlap(waitingName, 0, 5, 1)
+	f.requireOffsets(name, 0, 20)
+}
