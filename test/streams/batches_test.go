@@ -101,6 +101,8 @@ func testInvalidBatches(f *fixture) {
 		f.t.Fatal("a batch with a malformed row is saved")
 	}
 	f.requireResult(selectStream("count()", "invalid"), "0")
+	f.query("CREATE TABLE input (stream String, id UInt64) ENGINE = Null")
+	f.requireError(useTable(buildBatch("invalid", 0, 5), "input"), errcode.NotImplemented, "Null table")
 	f.requireError(client.Request{Query: "ALTER TABLE events MOVE STREAM 'a' TO SHARD 3"}, errcode.BadArguments, "shards 1 to 2")
 	f.requireError(client.Request{Query: "ALTER TABLE events RESUME STREAMS, DROP PARTITION 1"}, errcode.NotImplemented, "together with")
 	f.requireError(client.Request{Query: "ALTER TABLE events DROP PARTITION 1, RESUME STREAMS"}, errcode.NotImplemented, "together with")

@@ -4,7 +4,7 @@ import "lodestone.example/lodestone.git/internal/foundation/schema"
 
 // MaxChunkRecords bounds the insert records that are in memory at once, each with a few hundred bytes.
 // Each chunk costs a scan or two of all records.
-const MaxChunkRecords = 36_000
+const MaxChunkRecords = 30_000
 
 // scanRecords visits the insert records of files in order.
 func scanRecords(files []*File, visit func(*File, Insert) error) error {

@@ -72,6 +72,9 @@ func (i *Input) BeginInsert(ctx context.Context, options ingest.Options) (*inges
 	if definition.Engine != schema.NullEngine {
 		return nil, errcode.New(errcode.NotImplemented, "an INSERT into the Kafka table %s is not supported; send messages to its topic", ddl.GetName(definition))
 	}
+	if options.Stream != (schema.StreamRange{}) { // Each view would consume the offsets separately.
+		return nil, errcode.New(errcode.NotImplemented, "insert_stream is not supported for the Null table %s; insert into a stored table", ddl.GetName(definition))
+	}
 	sink := &viewSink{ctx: ctx, input: i, hasIdentity: options.Token != "" || options.FallbackToken != ""}
 	for _, view := range i.Views {
 		if err := sink.addView(view, options); err != nil {

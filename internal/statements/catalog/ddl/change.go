@@ -191,7 +191,8 @@ func (s *State) applyChange(change *Change) {
 				skipped := schema.ColumnIDRange{Start: firstSkippedID, End: table.Definition.NextColumnID}
 				table.Definition.SkippedColumnIDs = append(slices.Clip(table.Definition.SkippedColumnIDs), skipped)
 				table.PossiblyStartedShards = table.UnstartedShards
-				table.IsTTLSuspended, table.Definition.Streams.NeedsRepair = true, true
+				table.IsTTLSuspended = true
+				table.Definition.Streams.NeedsRepair = true
 				table.GenerationIDs = append(slices.Clip(table.GenerationIDs), change.GenerationID)
 			})
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
@@ -28,7 +29,7 @@ func TestOperationsAreRecentOrPending(t *testing.T) {
 	state := ddl.NewState().Apply(converted.Change)
 	actual := state.FindTableByUUID("u").BuildGroupTable(2)
 	expected := &manifest.Table{
-		Version: 120, FenceVersion: 120, Definition: actual.Definition, OperationsAfter: 80,
+		Version: 120, FenceVersion: 120, Definition: actual.Definition, OperationsAfter: 80, Shard: 2, Streams: schema.StreamCatalog{HomeShardCount: 2},
 		Operations: []manifest.PartitionOperation{
 			{Version: 90, Kind: manifest.DropPartition}, {Version: 100, Kind: manifest.DetachPartition}, {Version: 110, Kind: manifest.StopMerges},
 		},
