@@ -51,6 +51,7 @@ const (
 	NoSuchDataPart                   Code = 232
 	NoReplicaHasPart                 Code = 234
 	DuplicateDataPart                Code = 235
+	Aborted                          Code = 236
 	MemoryLimitExceeded              Code = 241
 	TableIsReadOnly                  Code = 242
 	NotEnoughSpace                   Code = 243
@@ -134,6 +135,7 @@ var descriptions = map[Code]struct {
 	NoSuchDataPart:                   {"NO_SUCH_DATA_PART", http.StatusBadRequest},
 	NoReplicaHasPart:                 {"NO_REPLICA_HAS_PART", http.StatusServiceUnavailable},
 	DuplicateDataPart:                {"DUPLICATE_DATA_PART", http.StatusConflict},
+	Aborted:                          {"ABORTED", http.StatusServiceUnavailable},
 	MemoryLimitExceeded:              {"MEMORY_LIMIT_EXCEEDED", http.StatusServiceUnavailable},
 	TableIsReadOnly:                  {"TABLE_IS_READ_ONLY", http.StatusServiceUnavailable},
 	NotEnoughSpace:                   {"NOT_ENOUGH_SPACE", http.StatusInternalServerError},

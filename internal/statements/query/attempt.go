@@ -20,14 +20,15 @@ import (
 // attempt runs the fragment of a target on one replica.
 type attempt struct {
 	candidate
-	target    *target
-	ctx       context.Context // It is the lifetime of the attempt, and claim checks it.
-	cancel    context.CancelCauseFunc
-	startTime time.Time
-	memory    *operator.Memory // Released if the attempt fails.
-	local     *fragmentRun     // Nil for another node. This node's states and streamed rows are not encoded.
-	lease     *lease           // Nil unless the statement can read the table again.
-	ownsLease bool             // No pinnedState has lease, so a failure releases it.
+	target      *target
+	ctx         context.Context // It is the lifetime of the attempt, and claim checks it.
+	cancel      context.CancelCauseFunc
+	startTime   time.Time
+	memory      *operator.Memory // Released if the attempt fails.
+	local       *fragmentRun     // Nil for another node. This node's states and streamed rows are not encoded.
+	lease       *lease           // Nil unless the statement can read the table again.
+	bucketLease *lease           // Set if the replica retains its states for an exchange. A failure releases it.
+	ownsLease   bool             // No pinnedState has lease, so a failure releases it.
 
 	mutex                             sync.Mutex // Guards the fields up to the blank line.
 	status                            fragmentStatus
@@ -64,6 +65,8 @@ func (t *target) newAttempt(ctx context.Context, c candidate) *attempt {
 func (a *attempt) getFragment() *fragment {
 	f := a.target.fragment
 	f.IsFallback, f.ExpectedState = a.isFallback, a.target.pin.state
+	f.RelayedShards, f.Bucket = a.target.relayedShards, a.target.bucket
+	f.Session.CanRestart = f.Session.CanRestart && a.target.canRestart()
 	return &f
 }
 
@@ -89,6 +92,9 @@ func (a *attempt) run() {
 		if a.dropHeldResult(); a.ownsLease {
 			a.lease.release()
 		}
+		if a.bucketLease != nil {
+			a.bucketLease.release()
+		}
 	}
 }
 
@@ -112,6 +118,10 @@ func (a *attempt) readLocal(deliveredHashes []uint64) (err error) {
 			})
 		})
 	})
+	if err != nil || a.aggregation == nil {
+		return err
+	}
+	_, err = a.local.offerStates(a.ctx, a.aggregation, a.acceptOffer)
 	return err
 }
 
@@ -146,6 +156,15 @@ func (a *attempt) readRemote(deliveredHashes []uint64) error {
 		}
 		if failure := message.Failure; failure != nil {
 			return errcode.NewPermanent(failure.Code, "%s", failure.Message)
+		}
+		if message.Offer != nil {
+			accepted, err := a.acceptOffer(*message.Offer)
+			if err == nil {
+				err = stream.Send(accepted)
+			}
+			if err = cmp.Or(err, stream.Flush()); err != nil {
+				return err
+			}
 		}
 		if message.IsLast {
 			_ = stream.Finish() // It returns the connection to the pool. The result is complete either way.
@@ -272,6 +291,11 @@ func (a *attempt) deliverHeldResult(ctx context.Context) error {
 			return err
 		}
 	}
+	if a.bucketLease != nil {
+		t.exchange.addHolder(a.nodeName, a.bucketLease)
+		a.dropHeldResult()
+		return nil
+	}
 	if a.aggregation != nil {
 		return t.aggregation.Absorb(a.aggregation)
 	}
@@ -357,7 +381,7 @@ func (a *attempt) isStalled() bool {
 		return false
 	case !a.status.IsStarted:
 		return time.Since(a.lastProgressTime) >= t.getUnresponsiveDelay()
-	case median > 0 && !a.hasWaited && len(t.running) == 1 && time.Since(a.startTime) >= t.getStragglerDelay(median, a.status):
+	case median > 0 && !a.hasWaited && !a.status.HasWaited && len(t.running) == 1 && time.Since(a.startTime) >= t.getStragglerDelay(median, a.status):
 		return true
 	}
 	return time.Since(a.lastProgressTime) >= t.timing.stallDelay

@@ -24,21 +24,29 @@ const (
 	maximumBlockBytes = 2 << 20
 )
 
+// combination is what takes the results of the targets.
+type combination struct {
+	// aggregation merges the states of the targets. It is nil if they return rows, which go to a result of newConsumer.
+	aggregation *operator.Aggregation
+	mergeSlots  chan struct{} // Bounds the goroutines that merge states.
+	exchange    *exchange     // Nil unless the targets can offer their states.
+	newConsumer func() operator.Consumer
+}
+
 // distribution runs one fragment on every target and combines the results.
 type distribution struct {
 	*execution
-	fragment fragment
-	data     map[string]plan.Data // The values of fragment.Data.
+	combination
+	fragment     fragment
+	data         map[string]plan.Data // The values of fragment.Data.
+	shardIndexes []int                // The shards that have the source, from 0.
 	// sharedReads is nil if no other read of the statement has to see the same state.
 	sharedReads *tableReads
-	// aggregation merges the states of the targets. It is nil if they return rows.
-	aggregation *operator.Aggregation
 	// isStreamed says that rows are passed on as they arrive. Otherwise a target's result is held until it is complete.
 	isStreamed bool
 	// isRepeatable says that replicas with the same rows have the same result.
-	isRepeatable bool
-	newConsumer  func() operator.Consumer
-	mergeSlots   chan struct{} // Bounds the goroutines that merge states.
+	isRepeatable     bool
+	hasRelayedResult bool // Shards other than the targets have answered.
 	// largeResultSlots bounds the attempts that hold more than largeResultBytes. The others wait to read on.
 	largeResultSlots chan struct{}
 
@@ -52,9 +60,19 @@ type distribution struct {
 	medianDuration              atomic.Int64  // Nanoseconds until half of the targets had finished, or 0.
 }
 
-// distribute returns the combined output of steps over source on all of its targets.
-func (x *execution) distribute(ctx context.Context, source plan.Source, steps []plan.Step) (operator.Stream, error) {
+// newDistribution returns the distribution of steps over source, and the columns before a final aggregation.
+func (x *execution) newDistribution(ctx context.Context, source plan.Source, steps []plan.Step) (*distribution, []column.Field, error) {
 	d := &distribution{execution: x, fragment: fragment{Session: x.session, Source: source, Steps: steps}, data: map[string]plan.Data{}}
+	shardCount := len(x.config.Topology.Shards)
+	if table := source.Table; table != nil {
+		if table.ShardCount > shardCount {
+			return nil, nil, errcode.New(errcode.AllConnectionTriesFailed, "table %s has %d shards, but the configuration lists %d", table.Name, table.ShardCount, shardCount)
+		}
+		shardCount = table.ShardCount
+	}
+	for index := range shardCount {
+		d.shardIndexes = append(d.shardIndexes, index)
+	}
 	for _, step := range steps {
 		for _, name := range step.ListUsedNames() {
 			if data, ok := x.environment.Data[name]; ok {
@@ -65,31 +83,48 @@ func (x *execution) distribute(ctx context.Context, source plan.Source, steps []
 	rowSteps, aggregate := splitAggregate(steps)
 	fields, err := x.environment.CheckSteps(ctx, source.ListFields(), rowSteps)
 	if err != nil {
-		return operator.Stream{}, err
+		return nil, nil, err
 	}
-	x.mutex.Lock()
-	x.unreadDistributions = append(x.unreadDistributions, d)
-	if source.Table != nil {
-		d.sharedReads = x.findSharedReads(source.Table.UUID)
-	}
-	x.mutex.Unlock()
 	if aggregate == nil {
 		d.isRepeatable = source.Table != nil && plan.AreRepeatable(steps)
 		d.isStreamed = len(steps) == 0 || steps[len(steps)-1].Sort == nil
-		return operator.Stream{Fields: fields, Run: func(ctx context.Context, newConsumer func() operator.Consumer) error {
-			d.newConsumer = newConsumer
-			return d.run(ctx)
-		}}, nil
+		return d, fields, nil
 	}
 	// Only the coordinator computes totals, and their filter can use data that the shards do not get.
 	partial := *aggregate
 	partial.WithTotals, partial.TotalsFilter = false, plan.Expression{}
 	d.fragment.Steps = append(slices.Clone(rowSteps), plan.Step{Aggregate: &partial})
-	if d.aggregation, err = x.environment.NewAggregation(aggregate, fields); err != nil {
+	d.mergeSlots = make(chan struct{}, x.environment.ThreadCount)
+	d.aggregation, err = x.environment.NewAggregation(aggregate, fields)
+	return d, fields, err
+}
+
+// distribute runs shardSteps over source on all of its targets, and returns the result of coordinatorSteps on their combined
+// output. If input is not nil, the targets are its reducers.
+func (x *execution) distribute(ctx context.Context, source plan.Source, input *exchangeInput, shardSteps, coordinatorSteps []plan.Step) (operator.Stream, error) {
+	d, fields, err := x.newDistribution(ctx, source, shardSteps)
+	if err != nil {
 		return operator.Stream{}, err
 	}
-	d.mergeSlots = make(chan struct{}, x.environment.ThreadCount)
-	return d.aggregation.NewResultStream(d.run).Select(steps[len(steps)-1].Output), nil
+	x.mutex.Lock()
+	if d.fragment.Exchange = input; input == nil {
+		x.unreadDistributions = append(x.unreadDistributions, d)
+	}
+	if source.Table != nil {
+		d.sharedReads = x.findSharedReads(source.Table.UUID)
+	}
+	x.mutex.Unlock()
+	combined := operator.Stream{Fields: fields, Run: func(ctx context.Context, newConsumer func() operator.Consumer) error {
+		d.newConsumer = newConsumer
+		return d.run(ctx)
+	}}
+	if d.aggregation != nil {
+		last := shardSteps[len(shardSteps)-1]
+		d.enableExchange(last.Aggregate, fields)
+		combined = d.aggregation.NewResultStream(d.collectStates).Select(last.Output)
+	}
+	output, err := x.environment.Apply(combined, coordinatorSteps)
+	return d.addReducers(output, combined.Fields, coordinatorSteps), err
 }
 
 // appendData lists data in f.Data, and appends its block to buffer.
@@ -115,7 +150,7 @@ func (x *execution) probeUnreadSources(ctx context.Context) error {
 		if !isProbed[key] {
 			isProbed[key] = true
 			withoutRows := fragment{Session: x.session, Source: d.fragment.Source, Steps: []plan.Step{{Limit: &plan.Limit{}}}}
-			probes = append(probes, &distribution{execution: x, fragment: withoutRows, isStreamed: true})
+			probes = append(probes, &distribution{execution: x, fragment: withoutRows, shardIndexes: d.shardIndexes, isStreamed: true})
 		}
 	}
 	x.mutex.Unlock()
@@ -129,53 +164,71 @@ func (d *distribution) run(ctx context.Context) error {
 	d.mutex.Lock()
 	d.unreadDistributions = slices.DeleteFunc(d.unreadDistributions, func(other *distribution) bool { return other == d })
 	d.mutex.Unlock()
+	if !d.canUseRelays() {
+		return d.runTargets(ctx, d.listTargets())
+	}
+	remaining, err := d.readThroughRelays(ctx)
+	if err != nil || remaining == nil {
+		return err
+	}
+	return d.runTargets(ctx, remaining)
+}
+
+func (d *distribution) runTargets(ctx context.Context, targets []*target) error {
 	var encodedData []byte
 	for name, data := range d.data {
 		encodedData = d.fragment.appendData(encodedData, name, data)
 	}
 	d.largeResultSlots = make(chan struct{}, largeResultCount)
-	targets, err := d.listTargets()
-	if err != nil {
-		return err
-	}
 	// The coordinator holds a block of each target at once.
-	d.fragment.BlockBytes = int(min(max(d.environment.Memory.GetLimitBytes()/16/int64(len(targets)+1), minimumBlockBytes), maximumBlockBytes))
+	targetBytes := d.environment.Memory.GetLimitBytes() / int64(len(targets)+1)
+	d.fragment.BlockBytes = int(min(max(targetBytes/16, minimumBlockBytes), maximumBlockBytes))
+	if d.exchange != nil && d.environment.Memory.HasDiskSpace() {
+		d.fragment.OfferBytes = max(targetBytes/offerShare, minimumOfferBytes)
+	}
 	d.startTime, d.allStarted, d.targetCount = time.Now(), make(chan struct{}), int64(len(targets))
 	return operator.RunWorkers(ctx, len(targets), func(ctx context.Context, index int) error {
-		targets[index].encodedData = encodedData
-		err := targets[index].run(ctx)
-		d.finishedRows.Add(targets[index].readRows)
+		t := targets[index]
+		t.encodedData = encodedData
+		err := t.run(ctx)
+		d.finishedRows.Add(t.readRows)
 		if d.finishedCount.Add(1) == (d.targetCount+1)/2 {
 			d.medianDuration.Store(int64(time.Since(d.startTime)))
+		}
+		if err != nil && t.canReadDirectly(ctx, err) {
+			return nil
 		}
 		return err
 	})
 }
 
-// listTargets returns the shards, or for clusterAllReplicas the nodes, that each contribute their rows once.
-func (d *distribution) listTargets() ([]*target, error) {
-	source, shards := d.fragment.Source, d.config.Topology.Shards
-	if table := source.Table; table != nil {
-		if table.ShardCount > len(shards) {
-			return nil, errcode.New(errcode.AllConnectionTriesFailed, "table %s has %d shards, but the configuration lists %d", table.Name, table.ShardCount, len(shards))
-		}
-		shards = shards[:table.ShardCount]
+// listTargets returns the shards, the nodes of clusterAllReplicas or the reducers, that each contribute their rows once.
+func (d *distribution) listTargets() []*target {
+	if d.fragment.Exchange != nil {
+		return d.listReducers()
 	}
 	var targets []*target
-	for index, replicas := range shards {
-		switch shardName := fmt.Sprintf("shard %d", index+1); {
-		case source.Scope == plan.OneReplicaPerShard:
-			targets = append(targets, d.newTarget(shardName, shardName, d.orderReplicas(replicas)...))
-		case source.Scope == plan.AllReplicas:
-			for _, node := range replicas {
-				targets = append(targets, d.newTarget(formatNodeTarget(node.Name), shardName, node.Name))
+	for _, index := range d.shardIndexes {
+		switch scope := d.fragment.Source.Scope; {
+		case scope == plan.OneReplicaPerShard:
+			targets = append(targets, d.newShardTarget(index))
+		case scope == plan.AllReplicas:
+			for _, node := range d.config.Topology.Shards[index] {
+				targets = append(targets, d.newTarget(formatNodeTarget(node.Name), formatShardTarget(index), node.Name))
 			}
 		case d.node.Shard == index+1:
-			targets = append(targets, d.newTarget(formatNodeTarget(d.node.Name), shardName, d.node.Name))
+			targets = append(targets, d.newTarget(formatNodeTarget(d.node.Name), formatShardTarget(index), d.node.Name))
 		}
 	}
-	return targets, nil
+	return targets
 }
+
+func (d *distribution) newShardTarget(index int) *target {
+	name := formatShardTarget(index)
+	return d.newTarget(name, name, d.orderReplicas(d.config.Topology.Shards[index])...)
+}
+
+func formatShardTarget(index int) string { return fmt.Sprintf("shard %d", index+1) }
 
 func formatNodeTarget(nodeName string) string { return "node " + nodeName }
 

@@ -28,6 +28,9 @@ type session struct {
 	IsAdmin            bool
 	QueryID, QueryText string
 	Now                time.Time // The value of now() on every node.
+	// CanRestart says that the coordinator starts the statement again if a node lacks memory. MemoryRestartCount is how often it has.
+	CanRestart         bool
+	MemoryRestartCount int
 }
 
 // execution is one statement on its coordinator. It implements plan.Host.
@@ -35,7 +38,7 @@ type execution struct {
 	*Executor
 	session     session
 	environment *operator.Environment
-	counters    scan.Counters
+	counters    *scan.Counters
 	resultRows  atomic.Uint64
 	// attempts counts the goroutines that read a replica. A cancelled one can outlive the statement.
 	attempts sync.WaitGroup
@@ -47,33 +50,35 @@ type execution struct {
 	leaseContext  context.Context
 	releaseLeases context.CancelFunc
 
-	mutex                 sync.Mutex
-	isStale, isHeaderSent bool
-	tableNames            []string
-	unreadDistributions   []*distribution // They are built and have not begun to run.
-	readsByUUID           map[string]*tableReads
-	isPlanned             bool // The reference counts in readsByUUID are final.
-	tablesByName          map[sql.TableName]*schema.Table
+	mutex               sync.Mutex
+	isStale             bool
+	isHeaderSent        atomic.Bool // It is set under mutex.
+	tableNames          []string
+	unreadDistributions []*distribution // They are built and have not begun to run.
+	readsByUUID         map[string]*tableReads
+	isPlanned           bool // The reference counts in readsByUUID are final.
+	tablesByName        map[sql.TableName]*schema.Table
 }
 
 // maximumSharedTextBytes is how much of the text of a statement the other nodes get, for system.processes.
 const maximumSharedTextBytes = 1 << 10
 
-func (e *Executor) newExecution(ctx context.Context, request Request) *execution {
-	s := session{
-		Settings: request.Settings, Database: cmp.Or(request.Database, "default"), User: request.User, IsAdmin: request.IsAdmin,
+func newSession(request Request) session {
+	return session{
+		CanRestart: true,
+		Settings:   request.Settings, Database: cmp.Or(request.Database, "default"), User: request.User, IsAdmin: request.IsAdmin,
 		Now: time.Now().Round(0), QueryID: request.QueryID, QueryText: request.QueryText[:min(len(request.QueryText), maximumSharedTextBytes)],
 	}
-	x := &execution{Executor: e, session: s, environment: e.newEnvironment(ctx, &s, e.newQueryMemory(&s))}
-	x.leaseContext, x.releaseLeases = context.WithCancel(ctx)
-	x.readsByUUID, x.tablesByName = map[string]*tableReads{}, map[sql.TableName]*schema.Table{}
-	x.counters.MaximumRows = s.Settings.MaxRowsToRead
-	x.trackedMemory = operator.NewMemory(x.environment.Memory, "", min(maximumTrackedBytes, 1+x.environment.Memory.GetLimitBytes()/trackedShare))
-	return x
 }
 
-func (e *Executor) newQueryMemory(s *session) *operator.Memory {
-	return operator.NewMemory(e.memory, "the query (max_memory_usage)", int64(min(s.Settings.MaxMemoryUsage, 1<<62)))
+// newExecution returns the statement of s. cancel ends ctx.
+func (e *Executor) newExecution(ctx context.Context, s session, cancel context.CancelCauseFunc) *execution {
+	x := &execution{Executor: e, session: s, counters: &scan.Counters{MaximumRows: s.Settings.MaxRowsToRead}}
+	x.environment = e.newEnvironment(ctx, &s, e.openAccount(&s, x.canRestart, cancel))
+	x.leaseContext, x.releaseLeases = context.WithCancel(ctx)
+	x.readsByUUID, x.tablesByName = map[string]*tableReads{}, map[sql.TableName]*schema.Table{}
+	x.trackedMemory = operator.NewMemory(x.environment.Memory, "", min(maximumTrackedBytes, 1+x.environment.Memory.GetLimitBytes()/trackedShare))
+	return x
 }
 
 func (e *Executor) newEnvironment(ctx context.Context, s *session, memory *operator.Memory) *operator.Environment {
@@ -111,7 +116,7 @@ func (x *execution) getStatistics() Statistics {
 func (x *execution) markStale() error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if x.isHeaderSent && !x.isStale {
+	if x.isHeaderSent.Load() && !x.isStale {
 		return errcode.New(errcode.AllReplicasAreStale, "only stale data is left, but the result has begun and is not marked stale")
 	}
 	x.isStale = true
@@ -122,7 +127,7 @@ func (x *execution) markStale() error {
 func (x *execution) beginOutput() (isStale bool) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.isHeaderSent = true
+	x.isHeaderSent.Store(true)
 	return x.isStale
 }
 
@@ -219,7 +224,7 @@ func (x *execution) buildSource(ctx context.Context, pipeline *plan.Pipeline) (o
 		}
 		return operator.Concatenate(fields, branches), pipeline.Steps, nil
 	case source.Virtual != nil && source.Scope == plan.ThisNode:
-		stream, err := x.openVirtualTable(&x.session, source, pipeline.Steps, &x.counters)
+		stream, err := x.openVirtualTable(&x.session, source, pipeline.Steps, x.counters)
 		return stream, pipeline.Steps, err
 	}
 	shardSteps, coordinatorSteps := plan.Split(pipeline.Steps)
@@ -228,6 +233,6 @@ func (x *execution) buildSource(ctx context.Context, pipeline *plan.Pipeline) (o
 			return operator.Stream{}, nil, err
 		}
 	}
-	stream, err := x.distribute(ctx, source, shardSteps)
-	return stream, coordinatorSteps, err
+	stream, err := x.distribute(ctx, source, nil, shardSteps, coordinatorSteps)
+	return stream, nil, err
 }

@@ -5,6 +5,7 @@
 // shard. The replica scans its snapshot (package scan), runs the steps (package operator) and returns
 // aggregate states, its top rows, or a stream of rows. The coordinator combines them and runs the remaining
 // steps. A replica that fails or stalls is replaced by another, without losing or repeating a row.
+// Relays combine the results of many shards (relay.go), and reducers merge a large aggregation (exchange.go).
 // All references of a statement to one table see one state of each shard: see tableReads.
 package query
 
@@ -125,6 +126,8 @@ type Executor struct {
 	timing            timing
 	scheduler         *scheduler.Scheduler
 	leases            leaseTable
+	// maximumDirectShards is the shard count above which a fragment goes through relays.
+	maximumDirectShards int
 }
 
 // New returns an executor and registers its handlers with config.PeerServer.
@@ -136,6 +139,8 @@ func New(config Config) *Executor {
 	e.scheduler = scheduler.Default
 	e.node, _ = config.Topology.FindNode(config.NodeName)
 	e.leases.entries = map[string]*leaseEntry{}
+	e.maximumDirectShards = defaultMaximumDirectShards
+	bucketMethod.Handle(config.PeerServer, e.serveBucket)
 	leaseMethod.Handle(config.PeerServer, e.serveLease)
 	fragmentMethod.Handle(config.PeerServer, e.serveFragment)
 	return e
@@ -186,12 +191,8 @@ func (e *Executor) execute(ctx context.Context, request Request, use func(contex
 		ctx, cancel = context.WithTimeoutCause(ctx, timeout, errcode.New(errcode.TimeoutExceeded, "the query exceeded max_execution_time = %v", timeout))
 		defer cancel()
 	}
-	x := e.newExecution(ctx, request)
-	if request.Progress != nil {
-		request.Progress.execution.Store(x)
-	}
 	hasLimit := false
-	err := operator.CatchPanic(func() error {
+	x, err := e.runWithRestarts(ctx, request, func(ctx context.Context, x *execution) error {
 		options := plan.Options{ClusterName: e.config.Topology.ClusterName, Settings: request.Settings, Parameters: request.Parameters}
 		options.CheckUnscopedRead = request.CheckUnscopedRead
 		statement, err := plan.Analyze(ctx, request.Select, x, options)
@@ -202,14 +203,6 @@ func (e *Executor) execute(ctx context.Context, request Request, use func(contex
 		hasLimit = statement.HasLimit
 		return use(ctx, x, statement)
 	})
-	if err != nil && ctx.Err() != nil {
-		err = context.Cause(ctx)
-	}
-	if errcode.Is(err, errcode.MemoryLimitExceeded) {
-		x.release(e.timing.heartbeatTimeout)
-	} else {
-		x.release(e.timing.heartbeatInterval)
-	}
 	statistics := x.getStatistics()
 	if hasLimit {
 		statistics.RowsBeforeLimit = new(x.environment.RowsBeforeLimit.Load())

@@ -30,6 +30,15 @@ type fragment struct {
 	LeaseID string
 	// ExpectedState, if not nil, is what an earlier fragment of the statement has read. No other state is accepted.
 	ExpectedState *snapshotState
+	// RelayedShards, if not nil, lists the shards, from 0, whose combined result the replica returns. MaximumStateBytes is
+	// that of operator.Aggregation.
+	RelayedShards     []int `cbor:",omitempty"`
+	MaximumStateBytes int   `cbor:",omitempty"`
+	// OfferBytes, if not 0, is the size of the states above which the replica offers them for an exchange.
+	OfferBytes int64 `cbor:",omitempty"`
+	// Exchange, if not nil, makes the groups of Bucket the source.
+	Exchange *exchangeInput `cbor:",omitempty"`
+	Bucket   int            `cbor:",omitempty"`
 	// Data describes the values that Steps refer to. On the network, their blocks follow the fragment.
 	Data []dataHeader
 }
@@ -67,6 +76,7 @@ func splitAggregate(steps []plan.Step) ([]plan.Step, *plan.Aggregate) {
 type fragmentStatus struct {
 	IsStarted           bool // The snapshot is open.
 	IsStale             bool
+	HasWaited           bool          `cbor:",omitempty"` // For memory or for other nodes, so its duration says nothing about the replica.
 	State               snapshotState // Valid if IsStarted.
 	ReadRows, ReadBytes uint64
 	RowsBeforeLimit     uint64
@@ -82,7 +92,7 @@ type fragmentRun struct {
 
 	counters                      scan.Counters
 	isStarted, isStale, isScanned atomic.Bool
-	isWaitingForDisk              atomic.Bool
+	isWaitingForDisk, hasWaited   atomic.Bool
 	foundRowCount                 atomic.Int64
 	state                         atomic.Pointer[snapshotState]
 }
@@ -99,7 +109,7 @@ func (r *fragmentRun) getStatus() fragmentStatus {
 		r.counters.Steps.Add(1) // Work that needs only the CPU is not stuck, and would take as long on another replica.
 	}
 	status := fragmentStatus{
-		IsStarted: r.isStarted.Load(), IsStale: r.isStale.Load(),
+		IsStarted: r.isStarted.Load(), IsStale: r.isStale.Load(), HasWaited: r.hasWaited.Load(),
 		ReadRows: r.counters.ReadRows.Load(), ReadBytes: r.counters.ReadBytes.Load(), Steps: r.counters.Steps.Load(),
 		RowsBeforeLimit: r.environment.RowsBeforeLimit.Load(), FoundRowCount: r.foundRowCount.Load(),
 	}
@@ -112,13 +122,23 @@ func (r *fragmentRun) getStatus() fragmentStatus {
 // run calls onStart when the snapshot is open. It returns the aggregation if the fragment ends with one, and
 // otherwise passes the rows to emit, one block at a time.
 func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*column.Block, []column.Field) error) (*operator.Aggregation, error) {
+	if r.fragment.RelayedShards != nil || r.fragment.Exchange != nil { // Their own timeouts detect a stall of other nodes.
+		r.hasWaited.Store(true)
+		r.counters.ComputingCount.Add(1)
+	}
+	if r.fragment.RelayedShards != nil {
+		r.isStarted.Store(true)
+		return r.runRelay(ctx, emit)
+	}
 	steps, aggregate := splitAggregate(r.fragment.Steps)
 	var source operator.Stream
 	var snapshot *part.Snapshot
 	var projected *projection.Read
 	var err error
 	waitUntilDurable := func(context.Context) error { return nil }
-	if r.fragment.Source.Table == nil {
+	if r.fragment.Exchange != nil {
+		source, err = r.openBucket()
+	} else if r.fragment.Source.Table == nil {
 		source, err = r.executor.openVirtualTable(&r.fragment.Session, r.fragment.Source, steps, &r.counters)
 	} else {
 		if snapshot, err = r.openSnapshot(ctx); err != nil {
@@ -178,6 +198,7 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 	if err != nil {
 		return nil, err
 	}
+	aggregation.MaximumStateBytes = r.fragment.MaximumStateBytes
 	if err := aggregation.AddRows(ctx, stream); err != nil || projected == nil {
 		return aggregation, err
 	}

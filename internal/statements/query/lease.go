@@ -11,6 +11,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -22,6 +23,7 @@ type leaseRequest struct{ ID string }
 
 // lease makes a replica retain the snapshot of the first fragment with its id, and run later fragments on it. It takes no
 // scan slot. Correctness does not depend on it: a replica that has lost it is checked against fragment.ExpectedState.
+// Another lease retains the buckets of a holder.
 type lease struct {
 	id      string
 	release context.CancelFunc
@@ -97,8 +99,9 @@ type leaseTable struct {
 }
 
 type leaseEntry struct {
-	snapshot       *part.Snapshot // Nil until a fragment has opened it.
-	referenceCount int            // One for the lease, and one for each running fragment.
+	snapshot       *part.Snapshot    // Nil until a fragment has opened it.
+	buckets        *operator.Buckets // Nil until retainStates has written them.
+	referenceCount int               // One for the lease, and one for each running fragment.
 }
 
 // register adds the lease id, and returns the function that removes it.
@@ -111,6 +114,9 @@ func (l *leaseTable) register(id string) (unregister func()) {
 		l.mutex.Lock()
 		delete(l.entries, id)
 		l.mutex.Unlock()
+		if entry.buckets != nil {
+			entry.buckets.Release()
+		}
 		l.releaseEntry(entry)
 	}
 }
@@ -141,4 +147,25 @@ func (l *leaseTable) acquireSnapshot(id string, opened *part.Snapshot) *part.Sna
 	reference := *entry.snapshot
 	reference.Release, reference.ReleasePartition = func() { l.releaseEntry(entry) }, nil
 	return &reference
+}
+
+// storeBuckets passes the ownership of buckets to the lease id, and returns false if that has ended.
+func (l *leaseTable) storeBuckets(id string, buckets *operator.Buckets) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	entry := l.entries[id]
+	if entry != nil {
+		entry.buckets = buckets
+	}
+	return entry != nil
+}
+
+// findBuckets returns nil if the lease id has ended.
+func (l *leaseTable) findBuckets(id string) *operator.Buckets {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if entry := l.entries[id]; entry != nil {
+		return entry.buckets
+	}
+	return nil
 }

@@ -57,6 +57,7 @@ func TestNodeMemoryLimitCoversAllQueries(t *testing.T) {
 	c := startCluster(t, 1)
 	node := c.nodes["s1r1"]
 	node.executor.memory = operator.NewMemory(nil, "the node", 12<<20)
+	node.executor.timing.admissionTimeout = 50 * time.Millisecond
 	const text = "SELECT number FROM numbers(250000) ORDER BY number"
 	var innerError error
 	_, err := node.runInto(t.Context(), text, &blockCollector{onBlock: func() error {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
@@ -30,12 +31,19 @@ func (n *testNode) attachDisk(spareBytes int64) *operator.Disk {
 		return spareBytes - usedBytes
 	})
 	require.NoError(t, err)
+	n.executor.config.Disk = disk
 	n.executor.memory.SetDisk(disk)
 	t.Cleanup(func() {
 		n.cluster.checkReleased()
-		entries, _ := os.ReadDir(directory) // It exists only after a write.
-		if usedBytes, _ := disk.GetUsage(); usedBytes != 0 || len(entries) > 0 {
-			t.Errorf("node %s has %d bytes in open temporary files and the entries %v, expected none", n.name, usedBytes, entries)
+		for deadline := time.Now().Add(20 * time.Second); ; time.Sleep(time.Millisecond) { // A lease ends after its statement.
+			entries, _ := os.ReadDir(directory) // It exists only after a write.
+			usedBytes, _ := disk.GetUsage()
+			if usedBytes == 0 && len(entries) == 0 {
+				return
+			}
+			if time.Now().After(deadline) {
+				t.Fatalf("node %s has %d bytes in open temporary files and the entries %v, expected none", n.name, usedBytes, entries)
+			}
 		}
 	})
 	return disk

@@ -35,12 +35,14 @@ type timing struct {
 	suspicionPeriod time.Duration
 	// leaseTimeout is when a replica ends a lease that the coordinator has not renewed.
 	leaseTimeout time.Duration
+	// admissionTimeout bounds the wait for memory, for example behind a client that has stopped reading.
+	admissionTimeout time.Duration
 }
 
 var defaultTiming = timing{
 	heartbeatInterval: 100 * time.Millisecond, unresponsiveDelay: 400 * time.Millisecond, stallDelay: time.Second,
 	heartbeatTimeout: 5 * time.Second, fallbackDelay: 5 * time.Second, progressTimeout: 30 * time.Second, suspicionPeriod: 5 * time.Second,
-	leaseTimeout: 30 * time.Second,
+	leaseTimeout: 30 * time.Second, admissionTimeout: 10 * time.Minute,
 }
 
 // queueDelayPerTarget is the time for which the handshake and the messages of one target can delay those of the others.
@@ -85,15 +87,18 @@ type candidate struct {
 // A streamed result can move to another replica, if that proves to have the delivered rows. See deliveredRows.
 type target struct {
 	*distribution
-	name        string
-	shardName   string      // The name of the target that reads the same shard on any replica. It can equal name.
-	encodedData []byte      // The blocks of fragment.Data. A distribution, which lasts as long as its statement, must not retain them.
-	candidates  []candidate // Not yet tried, in order.
-	pin         pinnedState // Of the earlier reads of the statement. It is not modified.
-	running     []*attempt
-	finished    chan *attempt
-	failures    []error
-	lostCount   int // The attempts whose node became unreachable after it had started.
+	name          string
+	shardName     string      // The name of the target that reads the same shard on any replica. It can equal name.
+	relayedShards []int       // See fragment.RelayedShards.
+	bucket        int         // See fragment.Bucket.
+	isDelivered   bool        // The delivery of a held result has begun.
+	encodedData   []byte      // The blocks of fragment.Data. A distribution, which lasts as long as its statement, must not retain them.
+	candidates    []candidate // Not yet tried, in order.
+	pin           pinnedState // Of the earlier reads of the statement. It is not modified.
+	running       []*attempt
+	finished      chan *attempt
+	failures      []error
+	lostCount     int // The attempts whose node became unreachable after it had started.
 	// readRows and readBytes are the greatest counts of any attempt, which the statement has been charged.
 	readRows, readBytes uint64
 	markStarted         func()
@@ -241,6 +246,7 @@ func (t *target) handleResult(ctx context.Context, a *attempt) (isOver bool, err
 	deadline, hasDeadline := ctx.Deadline()
 	switch {
 	case a.err == nil:
+		t.isDelivered = true
 		return true, a.deliverHeldResult(ctx)
 	case a.consumerError != nil:
 		return true, a.consumerError
@@ -273,7 +279,7 @@ func (t *target) handleResult(ctx context.Context, a *attempt) (isOver bool, err
 // isReplicaFailure reports whether another replica can succeed where one returned err.
 func isReplicaFailure(err error) bool {
 	switch code := errcode.Get(err); code {
-	case errcode.MemoryLimitExceeded, errcode.MetadataMismatch:
+	case errcode.MemoryLimitExceeded, errcode.MetadataMismatch, errcode.Aborted:
 		return false
 	case errcode.CorruptedData, errcode.ChecksumDoesntMatch, errcode.StdException, errcode.UnknownTable, errcode.TimeoutExceeded, errcode.QueryWasCancelled,
 		errcode.NotEnoughSpace:
@@ -287,8 +293,10 @@ func isReplicaFailure(err error) bool {
 // still be marked stale. At least one target must answer, and so must one that an earlier reference to the table has read.
 func (t *target) trySkip() bool {
 	options := &t.session.Settings
-	isForbidden := t.fragment.Source.Table != nil && options.GetStaleReads() == settings.StaleReadsNever || t.pin.state != nil && !t.pin.isFromShard
-	if !options.SkipUnavailableShards || isForbidden || !t.delivered.isEmpty() || t.skippedCount.Add(1) == t.targetCount || t.markStale() != nil {
+	isForbidden := t.fragment.Source.Table != nil && options.GetStaleReads() == settings.StaleReadsNever || t.pin.state != nil && !t.pin.isFromShard ||
+		t.relayedShards != nil || t.fragment.Exchange != nil
+	if !options.SkipUnavailableShards || isForbidden || !t.delivered.isEmpty() ||
+		t.skippedCount.Add(1) == t.targetCount && !t.hasRelayedResult || t.markStale() != nil {
 		return false
 	}
 	t.storePin(pinnedState{skipCause: cmp.Or(t.pin.skipCause, t.describeFailure())})

@@ -35,6 +35,8 @@ type dataHeader struct {
 type report struct {
 	Status fragmentStatus
 	Block  *blockHeader // Set if a block follows.
+	// Offer, if set, is answered with a retention. The replica then keeps its states, and sends none.
+	Offer  *operator.StateSize `cbor:",omitempty"`
 	IsLast bool
 	// Failure, in the last report, is an error of the statement, which another replica must not be asked to repeat.
 	Failure *statementFailure
@@ -83,9 +85,10 @@ func receiveBlock(stream *peer.Stream, header blockHeader, onChunk func()) (enco
 
 // reporter sends the reports of a fragment. It is safe for concurrent use.
 type reporter struct {
-	run    *fragmentRun
-	mutex  sync.Mutex
-	stream *peer.Stream
+	run          *fragmentRun
+	mutex        sync.Mutex
+	stream       *peer.Stream
+	hasSentBlock atomic.Bool // The client can have seen its rows.
 }
 
 func (r *reporter) send(message report, data []byte) error {
@@ -104,6 +107,7 @@ func (r *reporter) send(message report, data []byte) error {
 }
 
 func (r *reporter) sendBlock(block *column.Block, fields []column.Field) error {
+	r.hasSentBlock.Store(true)
 	return operator.VisitChunks(block, r.run.fragment.BlockBytes, func(chunk *column.Block, sizeBytes int) error {
 		return r.run.environment.Memory.RunReserved(sizeBytes, func() error {
 			data := nativeblock.Append(nil, fields, chunk, nativeblock.Options{})
@@ -135,15 +139,24 @@ func (r *reporter) startHeartbeats(interval time.Duration) (stop func()) {
 }
 
 func (e *Executor) serveFragment(ctx context.Context, f *fragment, stream *peer.Stream) error {
-	memory := e.newQueryMemory(&f.Session)
-	defer memory.Release()
 	r := &reporter{stream: stream}
+	preempted, preempt := context.WithCancelCause(context.Background())
+	defer preempt(nil)
+	memory := e.openAccount(&f.Session, func() bool { return f.Session.CanRestart && !r.hasSentBlock.Load() }, preempt)
+	defer memory.Release()
 	var running atomic.Pointer[fragmentRun]
 	run := func(ctx context.Context) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(preempted, cancel)()
 		r.run = e.newFragmentRun(ctx, f, memory)
 		running.Store(r.run)
 		defer r.startHeartbeats(e.timing.heartbeatInterval)()
-		return operator.CatchPanic(func() error { return r.serve(ctx) })
+		err := operator.CatchPanic(func() error { return r.serve(ctx) })
+		if err != nil && preempted.Err() != nil {
+			return context.Cause(preempted)
+		}
+		return err
 	}
 	s := &f.Session
 	description := Fragment{QueryID: s.QueryID, QueryText: s.QueryText, Database: s.Database, User: s.User, Table: f.getTableName()}
@@ -165,6 +178,12 @@ func (e *Executor) serveFragment(ctx context.Context, f *fragment, stream *peer.
 
 func (r *reporter) serve(ctx context.Context) error {
 	environment := r.run.environment
+	r.run.hasWaited.Store(r.run.fragment.Session.MemoryRestartCount > 0)
+	r.run.counters.ComputingCount.Add(1)
+	err := environment.Memory.WaitForAdmission(ctx, r.run.executor.timing.admissionTimeout)
+	if r.run.counters.ComputingCount.Add(-1); err != nil {
+		return err
+	}
 	for _, header := range r.run.fragment.Data {
 		if err := environment.Memory.NewReservation().Resize(header.Block.SizeBytes); err != nil {
 			return err
@@ -181,6 +200,16 @@ func (r *reporter) serve(ctx context.Context) error {
 	}
 	aggregation, err := r.run.run(ctx, func() error { return r.send(report{}, nil) }, r.sendBlock)
 	if err != nil || aggregation == nil {
+		return err
+	}
+	isRetained, err := r.run.offerStates(ctx, aggregation, func(size operator.StateSize) (accepted retention, err error) {
+		if err := r.send(report{Offer: &size}, nil); err != nil {
+			return retention{}, err
+		}
+		err = r.stream.Receive(&accepted)
+		return accepted, err
+	})
+	if isRetained || err != nil {
 		return err
 	}
 	return aggregation.NewStateStream().Run(ctx, func() operator.Consumer {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/sql/aggregate"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
@@ -52,6 +53,11 @@ type Aggregation struct {
 	moveCount     atomic.Uint32
 	// pendingLimitBytes is the size up to which a partition defers merging.
 	pendingLimitBytes int
+
+	// MaximumStateBytes, if not 0, ends AddRows with code Aborted once the workers have moved more to the partitions.
+	MaximumStateBytes int
+	movedBytes        atomic.Int64
+	keepsStates       bool // See KeepStatesAndSetSizes.
 
 	file          blockFile
 	absorbedFiles []blockFile // Guarded by mutex.
@@ -188,6 +194,9 @@ func (a *Aggregation) limitWorkerTable(table *groupTable) error {
 	isTooLarge := a.workerCount.Load() > 1 && sizeBytes > a.environment.getWorkerLimitBytes() || table.reservation.shouldSpill(sizeBytes)
 	if !isTooLarge && (groupCount <= cachedGroupCount || groupCount <= maximumWorkerGroups && 4*table.lookupCount >= 5*groupCount) {
 		return table.updateReservation()
+	}
+	if a.MaximumStateBytes > 0 && a.movedBytes.Add(int64(sizeBytes)) > int64(a.MaximumStateBytes) {
+		return errcode.New(errcode.Aborted, "the states of the aggregation exceed %d bytes", a.MaximumStateBytes)
 	}
 	if err := a.moveToPartitions(table); err != nil {
 		return err

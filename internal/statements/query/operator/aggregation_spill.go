@@ -207,7 +207,7 @@ func (a *Aggregation) deriveAggregation(keyCount int) *Aggregation {
 	return &Aggregation{
 		environment: a.environment, step: &plan.Aggregate{}, keyTypes: a.keyTypes[start:], functions: a.functions,
 		StateFields: a.StateFields[start:], resultFields: a.resultFields[start:], chunkRows: a.chunkRows,
-		pendingLimitBytes: a.pendingLimitBytes, spillDepth: a.spillDepth + 1, file: a.environment.newBlockFile(a.StateFields[start:]),
+		keepsStates: a.keepsStates, pendingLimitBytes: a.pendingLimitBytes, spillDepth: a.spillDepth + 1, file: a.environment.newBlockFile(a.StateFields[start:]),
 	}
 }
 

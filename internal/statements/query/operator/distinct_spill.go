@@ -47,7 +47,7 @@ func (o *distinctOverflow) emitRows(ctx context.Context, next Consumer) error {
 		return err
 	}
 	e, fields := o.environment, o.writer.file.fields
-	distinct := Concatenate(fields, column.MapSlice(o.writer.partitions[:], func(blocks spilledBlocks) Stream {
+	distinct := Concatenate(fields, column.MapSlice(o.writer.partitions, func(blocks spilledBlocks) Stream {
 		return e.applyDistinct(blocks.newStream(fields, 1), o.step, o.depth)
 	}))
 	// The sort has a buffer for each consumer, so all partitions share one.

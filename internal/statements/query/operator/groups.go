@@ -15,6 +15,7 @@ type groupTable struct {
 	chunkRows    int
 	accumulators []aggregate.Accumulator
 	reservation  *Reservation
+	keptStates   []bool // If not nil, it says for each accumulator whether its result is its state.
 	// rowCount and lookupCount count from the last reset. A run of rows is one lookup.
 	rowCount, lookupCount int
 	// rawKeys, if not nil, replaces keys: every row is a new group, and groups can have equal keys.
@@ -30,6 +31,9 @@ func (a *Aggregation) newGroupTable(keyTypes []*column.Type) *groupTable {
 	t := &groupTable{
 		keys: hashtable.New(keyTypes), keyCount: len(keyTypes), accumulators: make([]aggregate.Accumulator, len(a.functions)),
 		reservation: a.environment.Memory.NewReservation(), chunkRows: a.chunkRows, hasher: hashtable.Hasher{Seed: getPartitionSeed(a.spillDepth)},
+	}
+	if a.keepsStates {
+		t.keptStates = column.MapSlice(a.functions, func(function *aggregate.Function) bool { return !function.IsSetSize })
 	}
 	t.reset(a.functions)
 	return t
@@ -136,8 +140,12 @@ func (t *groupTable) gatherStates(ids []uint32) *column.Block {
 // gatherResults returns the keys and the results of the given groups.
 func (t *groupTable) gatherResults(ctx context.Context, ids []uint32, threadCount int) *column.Block {
 	block := &column.Block{RowCount: len(ids), Vectors: t.gatherKeys(ids)}
-	for _, accumulator := range t.accumulators {
-		block.Vectors = append(block.Vectors, accumulator.GatherResults(ctx, ids, threadCount))
+	for index, accumulator := range t.accumulators {
+		if t.keptStates != nil && t.keptStates[index] {
+			block.Vectors = append(block.Vectors, accumulator.GatherStates(ids))
+		} else {
+			block.Vectors = append(block.Vectors, accumulator.GatherResults(ctx, ids, threadCount))
+		}
 	}
 	return block
 }

@@ -27,7 +27,7 @@ func (e *Environment) CollectJoinSide(ctx context.Context, input Stream, keys []
 			joinRowBytes*block.RowCount
 		// The steps of input hold memory too, and a shard accepts no larger block.
 		isFull := sizeBytes > limitBytes || e.Memory.getFreeBytes() < reservation.sizeBytes/2 || rows.SizeBytes() > nativeblock.MaxBlockBytes
-		if isFull && sizeBytes > smallBytes && e.Memory.hasDiskSpace() {
+		if isFull && sizeBytes > smallBytes && e.Memory.HasDiskSpace() {
 			return ErrTableFull
 		}
 		return appendBlock(rows, block, reservation)

@@ -28,6 +28,8 @@ type Memory struct {
 	limitBytes           int64
 	usedBytes, peakBytes atomic.Int64
 	hasEnded             atomic.Bool // Release has been called.
+	account              *account    // Set by OpenAccount.
+	arbiter              arbiter     // Used only without a parent.
 }
 
 // NewMemory returns a counter whose usage also counts against parent, which can be nil. name says what is
@@ -47,7 +49,7 @@ func (m *Memory) SetDisk(disk *Disk) { m.disk = disk }
 func (m *Memory) ShouldSpill(extraBytes int) bool {
 	for level := m; level != nil; level = level.parent {
 		if level.limitBytes > 0 && level.usedBytes.Load()+int64(extraBytes) > level.limitBytes/2 {
-			return m.hasDiskSpace()
+			return m.HasDiskSpace()
 		}
 	}
 	return false
@@ -69,7 +71,8 @@ func (m *Memory) getFreeBytes() int {
 	return int(freeBytes)
 }
 
-func (m *Memory) hasDiskSpace() bool { return m.disk != nil && m.disk.getSpareBytes() > 0 }
+// HasDiskSpace reports whether the users of m can spill.
+func (m *Memory) HasDiskSpace() bool { return m.disk != nil && m.disk.getSpareBytes() > 0 }
 
 // GetUsedBytes returns the current usage.
 func (m *Memory) GetUsedBytes() int64 { return m.usedBytes.Load() }
@@ -96,13 +99,18 @@ func (e *Environment) getWorkerLimitBytes() int {
 // getChunkBytes returns the size of the intermediate values that a step of one worker aims at.
 func (e *Environment) getChunkBytes() int { return min(e.getWorkerLimitBytes(), maximumChunkBytes) }
 
-// Release returns all usage to the parent, and closes the temporary files of m and its descendants. Nothing may use m afterwards.
+// Release returns all usage to the parent, and closes the temporary files of m and its descendants.
+// Later usage of m and its descendants does not count in the parent.
 func (m *Memory) Release() {
 	if m.hasEnded.Store(true); m.disk != nil {
 		m.disk.closeFiles(func(f *TemporaryFile) bool { return f.owner.isWithin(m) })
 	}
-	_ = m.add(-m.usedBytes.Load())
+	if m.returnUsage(); m.account != nil {
+		m.parent.arbiter.closeAccount(m.account)
+	}
 }
+
+func (m *Memory) returnUsage() { m.parent.count(-m.usedBytes.Swap(0)) }
 
 func (m *Memory) isReleased() bool { return m != nil && (m.hasEnded.Load() || m.parent.isReleased()) }
 
@@ -112,24 +120,37 @@ func (m *Memory) isWithin(ancestor *Memory) bool {
 
 // add counts deltaBytes even if it returns an error, because the memory is already allocated.
 func (m *Memory) add(deltaBytes int64) error {
-	for level := m; level != nil; level = level.parent {
-		usedBytes := level.usedBytes.Add(deltaBytes)
-		for peak := level.peakBytes.Load(); usedBytes > peak && !level.peakBytes.CompareAndSwap(peak, usedBytes); {
-			peak = level.peakBytes.Load()
-		}
-	}
-	if deltaBytes <= 0 {
+	if m.count(deltaBytes); deltaBytes <= 0 {
 		return nil
 	}
 	return m.checkLimits(0)
 }
 
+func (m *Memory) count(deltaBytes int64) {
+	if m == nil {
+		return
+	}
+	usedBytes := m.usedBytes.Add(deltaBytes)
+	for peak := m.peakBytes.Load(); usedBytes > peak && !m.peakBytes.CompareAndSwap(peak, usedBytes); {
+		peak = m.peakBytes.Load()
+	}
+	if m.parent.count(deltaBytes); m.hasEnded.Load() {
+		m.returnUsage()
+	}
+}
+
 // checkLimits fails if extraBytes more would exceed a limit. The error is permanent unless other queries are its cause.
 func (m *Memory) checkLimits(extraBytes int64) error {
+	var requester *account
 	for queryBytes := int64(0); m != nil; m = m.parent {
 		usedBytes := m.usedBytes.Load() + extraBytes
 		if m.parent != nil {
-			queryBytes = usedBytes
+			queryBytes, requester = usedBytes, m.account
+		} else if requester != nil && queryBytes <= m.limitBytes && usedBytes > m.limitBytes-m.limitBytes/reservedShare {
+			if err := m.makeRoom(requester, extraBytes); err != nil {
+				return err
+			}
+			usedBytes = m.usedBytes.Load() + extraBytes
 		}
 		if m.limitBytes > 0 && usedBytes > m.limitBytes {
 			newError := errcode.New

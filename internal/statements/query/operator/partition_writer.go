@@ -15,22 +15,30 @@ type partitionWriter struct {
 	file        blockFile
 	keyIndexes  []int
 	hasher      hashtable.Hasher
-	partitions  [rowPartitionCount]spilledBlocks
-	selections  [rowPartitionCount][]uint32
-	buffers     [rowPartitionCount]*column.Block
+	partitions  []spilledBlocks
+	selections  [][]uint32
+	buffers     []*column.Block
 	reservation *Reservation // Of buffers.
 }
 
 // newPartitionWriter returns a writer whose hash is independent of those for other values of depth.
 func (e *Environment) newPartitionWriter(fields []column.Field, keys []string, depth int) *partitionWriter {
+	return e.newFileWriter(e.newBlockFile(fields), keys, depth, rowPartitionCount)
+}
+
+func (e *Environment) newFileWriter(file blockFile, keys []string, depth, partitionCount int) *partitionWriter {
 	w := &partitionWriter{
-		file: e.newBlockFile(fields), keyIndexes: findFields(fields, keys), hasher: hashtable.Hasher{Seed: getPartitionSeed(depth)},
-		reservation: e.Memory.NewReservation(),
+		file: file, keyIndexes: findFields(file.fields, keys), hasher: hashtable.Hasher{Seed: getPartitionSeed(depth)},
+		partitions: make([]spilledBlocks, partitionCount), selections: make([][]uint32, partitionCount), reservation: e.Memory.NewReservation(),
 	}
-	for index := range w.buffers {
-		w.buffers[index] = column.NewBlock(fields)
+	for range partitionCount {
+		w.buffers = append(w.buffers, column.NewBlock(file.fields))
 	}
 	return w
+}
+
+func selectPartition(hash uint64, partitionCount int) uint64 {
+	return hash >> 32 * uint64(partitionCount) >> 32
 }
 
 // writeStream writes all rows of input, and finishes the partitions.
@@ -42,25 +50,32 @@ func (w *partitionWriter) writeStream(ctx context.Context, input Stream) error {
 }
 
 func (w *partitionWriter) addRows(block *column.Block) error {
-	if err := w.reservation.Reserve(rowPartitionCount * w.file.blockBytes); err != nil {
+	if err := w.reservation.Reserve(len(w.buffers) * w.file.blockBytes); err != nil {
 		return err
 	}
 	for row, hash := range w.hasher.HashRows(gatherByIndex(block.Vectors, w.keyIndexes), block.RowCount) {
-		w.selections[hash%rowPartitionCount] = append(w.selections[hash%rowPartitionCount], uint32(row))
+		rows := &w.selections[selectPartition(hash, len(w.selections))]
+		*rows = append(*rows, uint32(row))
 	}
 	for index, rows := range w.selections {
-		w.selections[index] = rows[:0]
-		err := VisitChunks(block.Gather(rows), w.file.blockBytes/2, func(chunk *column.Block, _ int) error {
-			if w.buffers[index].AppendRange(chunk, 0, chunk.RowCount); 2*w.buffers[index].SizeBytes() < w.file.blockBytes {
-				return nil
-			}
-			return w.flushBuffer(index)
-		})
-		if err != nil {
+		if w.selections[index] = rows[:0]; len(rows) == 0 {
+			continue
+		}
+		if err := w.appendRows(index, block.Gather(rows)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// appendRows adds block to the partition with the given index.
+func (w *partitionWriter) appendRows(index int, block *column.Block) error {
+	return VisitChunks(block, w.file.blockBytes/2, func(chunk *column.Block, _ int) error {
+		if w.buffers[index].AppendRange(chunk, 0, chunk.RowCount); 2*w.buffers[index].SizeBytes() < w.file.blockBytes {
+			return nil
+		}
+		return w.flushBuffer(index)
+	})
 }
 
 func (w *partitionWriter) flushBuffer(index int) error {

@@ -1,0 +1,82 @@
+package query
+
+import (
+	"context"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
+)
+
+// This file starts a statement again if others took its memory or it lost a node of its exchange, and the client has seen nothing.
+
+const (
+	maximumMemoryRestarts   = 10
+	maximumExchangeRestarts = 2
+	// The delay of a restart doubles from firstRestartDelay. It matters only if no older statement holds the memory.
+	firstRestartDelay = 5 * time.Millisecond
+	// The first restart claims one in firstClaimShare bytes of the limit of each node, and each further one twice as much.
+	firstClaimShare = 4
+)
+
+// runWithRestarts calls run with a new execution until it succeeds or cannot be repeated. It returns the last execution.
+func (e *Executor) runWithRestarts(ctx context.Context, request Request, run func(context.Context, *execution) error) (*execution, error) {
+	s := newSession(request)
+	for exchangeRestartCount := 0; ; {
+		startTime := time.Now()
+		x, err := e.runExecution(ctx, s, request.Progress, run)
+		switch {
+		case err == nil || ctx.Err() != nil || errcode.IsPermanent(err) || !x.canRestart():
+			return x, err
+		case s.MemoryRestartCount > 0 && time.Since(startTime) >= e.timing.admissionTimeout:
+			return x, err
+		case errcode.Is(err, errcode.MemoryLimitExceeded) && s.MemoryRestartCount < maximumMemoryRestarts:
+			if !wait.Sleep(ctx, firstRestartDelay<<s.MemoryRestartCount) {
+				return x, context.Cause(ctx)
+			}
+			s.MemoryRestartCount++
+		case errcode.Is(err, errcode.Aborted) && exchangeRestartCount < maximumExchangeRestarts:
+			exchangeRestartCount++
+		default:
+			return x, err
+		}
+	}
+}
+
+func (e *Executor) runExecution(ctx context.Context, s session, progress *Progress, run func(context.Context, *execution) error) (*execution, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	x := e.newExecution(ctx, s, cancel)
+	if progress != nil {
+		progress.execution.Store(x)
+	}
+	err := x.environment.Memory.WaitForAdmission(ctx, e.timing.admissionTimeout)
+	if err == nil {
+		err = operator.CatchPanic(func() error { return run(ctx, x) })
+	}
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	if errcode.Is(err, errcode.MemoryLimitExceeded) {
+		x.release(e.timing.heartbeatTimeout)
+	} else {
+		x.release(e.timing.heartbeatInterval)
+	}
+	return x, err
+}
+
+func (x *execution) canRestart() bool { return !x.isHeaderSent.Load() }
+
+// openAccount returns the memory of a statement or a fragment on this node. cancel ends its context.
+func (e *Executor) openAccount(s *session, canPreempt func() bool, cancel context.CancelCauseFunc) *operator.Memory {
+	claim := operator.Claim{StartTime: s.Now, StatementID: s.QueryID, CanPreempt: canPreempt, Preempt: func() { cancel(operator.ErrPreempted) }}
+	queryLimitBytes := int64(min(s.Settings.MaxMemoryUsage, 1<<62))
+	if limitBytes := e.memory.GetLimitBytes(); s.CanRestart && s.MemoryRestartCount > 0 {
+		claim.ExpectedBytes = limitBytes / max(int64(firstClaimShare)>>(s.MemoryRestartCount-1), 1)
+		if queryLimitBytes > 0 {
+			claim.ExpectedBytes = min(claim.ExpectedBytes, queryLimitBytes)
+		}
+	}
+	return e.memory.OpenAccount("the query (max_memory_usage)", queryLimitBytes, claim)
+}
