@@ -257,6 +257,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	if err != nil {
 		return err
 	}
+	queryDisk.RegisterMetrics(prometheus.DefaultRegisterer)
 	n.host.GetDiskBudget().SetSpaceReclaimer(queryDisk.ReclaimSpace)
 	statements := engine.New(engine.Config{Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Ingest: inserts, Streams: streamService,

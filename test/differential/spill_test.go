@@ -2,6 +2,9 @@ package differential
 
 import (
 	"fmt"
+	"io"
+	"net/http"
+	"regexp"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
@@ -43,11 +46,11 @@ func TestSpilledQueries(t *testing.T) {
 			fmt.Sprintf(sides, "INNER"), fmt.Sprintf(sides, "FULL"), fmt.Sprintf(sides, "LEFT ANTI"),
 		}
 		for _, query := range queries {
-			initialBytes := node.GetMetric(t, "lodestone_query_spilled_bytes_total")
+			initialBytes := getSpilledBytes(t, node)
 			settings := map[string]string{"max_memory_usage": "24000000", "max_threads": "2"}
 			result, err := node.Execute(t, client.Request{Query: query, Format: resultFormat, Settings: settings})
 			outcomes.compare(t, engine, query, string(result.Body), err)
-			if node.GetMetric(t, "lodestone_query_spilled_bytes_total") == initialBytes {
+			if getSpilledBytes(t, node) == initialBytes {
 				t.Errorf("%s\n\twrote no temporary file", query)
 			}
 		}
@@ -55,4 +58,14 @@ func TestSpilledQueries(t *testing.T) {
 			t.Errorf("outcomes %+v, expected %d equal results", outcomes, len(queries))
 		}
 	})
+}
+
+// getSpilledBytes returns the text of the counter.
+func getSpilledBytes(t *testing.T, node *clustertest.Node) string {
+	response, err := node.Client.Send(t.Context(), http.MethodGet, "/metrics", nil, nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return string(regexp.MustCompile(`(?m)^lodestone_query_spilled_bytes_total .*`).Find(metrics))
 }

@@ -22,7 +22,7 @@ const (
 	largeShare    = 32
 	reservedShare = 8
 	// preemptionTimeout bounds the wait of an allocation for the memory of preempted statements.
-	preemptionTimeout = 2 * time.Second
+	preemptionTimeout      = 2 * time.Second
 	preemptionPollInterval = time.Millisecond
 	admissionPollInterval  = 10 * time.Millisecond
 )

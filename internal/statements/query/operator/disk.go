@@ -7,6 +7,9 @@ import (
 	"os"
 	"sync"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
@@ -36,6 +39,14 @@ func (d *Disk) GetUsage() (usedBytes, writtenBytes int64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.usedBytes, d.writtenBytes
+}
+
+// RegisterMetrics exports the results of GetUsage.
+func (d *Disk) RegisterMetrics(registerer prometheus.Registerer) {
+	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: "lodestone_query_temporary_bytes", Help: "Size of the temporary files of queries."},
+		func() float64 { usedBytes, _ := d.GetUsage(); return float64(usedBytes) })
+	promauto.With(registerer).NewCounterFunc(prometheus.CounterOpts{Name: "lodestone_query_spilled_bytes_total", Help: "Bytes that queries wrote to temporary files."},
+		func() float64 { _, writtenBytes := d.GetUsage(); return float64(writtenBytes) })
 }
 
 // ReclaimSpace closes all files. The queries that still need theirs fail.
