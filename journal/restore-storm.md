@@ -53,7 +53,14 @@ With the later changes to [the load on etcd](etcd-overload.md) and [the fan-outs
 | Inserts refused with code 242 | 3,702, 719, 3,360 | 259, 237, 226 |
 | CPU-seconds of the whole run | 4,966, 2,319, 4,595 | 2,042, 1,918, 1,748 |
 
-The target of 10 s is for 120 separate machines with TLS. That run, a rollback and a cold start at this size have not been made.
+The same command with `--loss rollback`, and with `--loss cold-start --restore auto`, as ca09b9b2. Every run of it verified all rows on all 999 replicas.
+
+| Writes resume in the slowest shard, s | 76083bc | ca09b9b2 |
+| --- | --- | --- |
+| Rollback | It passed once. Two runs were ended after 120 s, which is too short to call them failures. | 13.5, 8.1, 10.8 |
+| Cold start, with the launch of 1,004 processes | Its drill has none. | 11.1, 10.1, 8.2 |
+
+The targets are for 120 separate machines with TLS.
 
 ## Rejected
 
