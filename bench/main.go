@@ -20,6 +20,7 @@ import (
 type commonFlags struct {
 	directory, binary, filter string
 	seed                      uint64
+	basePort                  int
 }
 
 func main() {
@@ -29,8 +30,9 @@ func main() {
 	root.PersistentFlags().StringVar(&flags.binary, "binary", "", "lodestone executable; default: build the working tree")
 	root.PersistentFlags().StringVar(&flags.filter, "filter", "", "regular expression that selects cases by name")
 	root.PersistentFlags().Uint64Var(&flags.seed, "seed", 1, "seed of the generated rows")
+	root.PersistentFlags().IntVar(&flags.basePort, "base-port", 0, "first port of the cluster in a comparison with ClickHouse; default: free ports")
 	root.AddCommand(newQueryCommand(&flags), newIngestCommand(&flags), newStallCommand(&flags), newRooflineCommand(&flags), newNaiveRestoreCommand())
-	root.AddCommand(newRegistrySizeCommand(&flags), newInsertCostCommand(&flags), newGrowthCommand(&flags))
+	root.AddCommand(newRegistrySizeCommand(&flags), newInsertCostCommand(&flags), newGrowthCommand(&flags), newWideCommand(&flags))
 	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stopSignals()

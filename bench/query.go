@@ -45,7 +45,7 @@ func (b *queryBenchmark) run(ctx context.Context, env environment) error {
 		return err
 	}
 	defer s.stop()
-	if err := b.loadData(ctx, s, env.seed); err != nil {
+	if err := s.loadData(ctx, b.rowCount, func() error { return b.insertRows(ctx, s, env.seed) }); err != nil {
 		return err
 	}
 	var failures []error
@@ -59,12 +59,13 @@ func (b *queryBenchmark) run(ctx context.Context, env environment) error {
 			if !env.isSelected(query.name) {
 				continue
 			}
-			lodestoneTimes, clickHouseTimes, err := b.timeQuery(ctx, s, query, threadCount)
+			lodestone, clickHouse, err := s.timeQuery(ctx, query, threadCount, b.repeatCount)
 			if err != nil {
 				table.printRow("%s|FAILED||||", query.name)
 				failures = append(failures, fmt.Errorf("%s with max_threads = %d: %w", query.name, threadCount, err))
 				continue
 			}
+			lodestoneTimes, clickHouseTimes := lodestone.elapsed, clickHouse.elapsed
 			ratios = append(ratios, computeMedian(lodestoneTimes)/computeMedian(clickHouseTimes))
 			table.printRow("%s|%.1f|%.1f|%.1f|%.1f|%.2f", query.name, computeMedian(lodestoneTimes), slices.Max(lodestoneTimes),
 				computeMedian(clickHouseTimes), slices.Max(clickHouseTimes), ratios[len(ratios)-1])
@@ -74,38 +75,53 @@ func (b *queryBenchmark) run(ctx context.Context, env environment) error {
 	return errors.Join(failures...)
 }
 
-// timeQuery runs query on the two systems alternately, checks every answer, and returns the milliseconds.
-func (b *queryBenchmark) timeQuery(ctx context.Context, s *systems, query benchmarkQuery, threadCount int,
-) (lodestoneTimes, clickHouseTimes []float64, err error) {
-	request := client.Request{Query: query.text, Settings: map[string]string{"max_threads": strconv.Itoa(threadCount)}}
-	for range b.repeatCount + 1 {
-		start := time.Now()
-		actual, err := s.execute(ctx, 0, request)
-		if err != nil {
-			return nil, nil, err
-		}
-		lodestoneTimes = append(lodestoneTimes, time.Since(start).Seconds()*1000)
-		expected, err := s.clickHouse.Execute(query.text, "TabSeparated")
-		if err != nil {
-			return nil, nil, err
-		}
-		clickHouseTimes = append(clickHouseTimes, expected.Elapsed.Seconds()*1000)
-		if err := compareAnswers(string(actual.Body), string(expected.Output), query.tolerances); err != nil {
-			return nil, nil, fmt.Errorf("wrong answer: %w", err)
-		}
-	}
-	return lodestoneTimes[1:], clickHouseTimes[1:], nil
+// queryTimes holds the milliseconds of each run of a query.
+type queryTimes struct{ elapsed, cpu []float64 }
+
+func (t *queryTimes) addRun(elapsed, cpu time.Duration) {
+	t.elapsed, t.cpu = append(t.elapsed, elapsed.Seconds()*1000), append(t.cpu, cpu.Seconds()*1000)
 }
 
-// loadData gives both systems the rows in one part for each day, unless both already hold that many rows.
-func (b *queryBenchmark) loadData(ctx context.Context, s *systems, seed uint64) error {
+// timeQuery runs query on the two systems alternately, and checks every answer. The first run is not timed.
+func (s *systems) timeQuery(ctx context.Context, query benchmarkQuery, threadCount, repeatCount int) (lodestone, clickHouse queryTimes, _ error) {
+	request := client.Request{Query: query.text, Settings: map[string]string{"max_threads": strconv.Itoa(threadCount)}}
+	for run := range repeatCount + 1 {
+		startCPU, _, startError := s.readLodestoneCPU()
+		start := time.Now()
+		actual, err := s.execute(ctx, 0, request)
+		elapsed := time.Since(start)
+		endCPU, _, endError := s.readLodestoneCPU()
+		if err := errors.Join(err, startError, endError); err != nil {
+			return lodestone, clickHouse, err
+		}
+		lodestoneCPU := endCPU - startCPU
+
+		startCPU, startError = readProcessCPU(s.clickHouse.ProcessID())
+		expected, err := s.clickHouse.Execute(query.text, "TabSeparated")
+		endCPU, endError = readProcessCPU(s.clickHouse.ProcessID())
+		if err := errors.Join(err, startError, endError); err != nil {
+			return lodestone, clickHouse, err
+		}
+		if err := compareAnswers(string(actual.Body), string(expected.Output), query.tolerances); err != nil {
+			return lodestone, clickHouse, fmt.Errorf("wrong answer: %w", err)
+		}
+		if run > 0 {
+			lodestone.addRun(elapsed, lodestoneCPU)
+			clickHouse.addRun(expected.Elapsed, endCPU-startCPU)
+		}
+	}
+	return lodestone, clickHouse, nil
+}
+
+// loadData calls insertRows, unless both systems already hold rowCount rows.
+func (s *systems) loadData(ctx context.Context, rowCount int, insertRows func() error) error {
 	lodestone, clickHouse, err := s.measureStorage(ctx)
 	if err != nil {
 		return err
 	}
-	if lodestone.rowCount != int64(b.rowCount) || clickHouse.rowCount != int64(b.rowCount) {
-		fmt.Printf("Loading %d rows into both systems.\n", b.rowCount)
-		if err := b.insertRows(ctx, s, seed); err != nil {
+	if lodestone.rowCount != int64(rowCount) || clickHouse.rowCount != int64(rowCount) {
+		fmt.Printf("Loading %d rows into both systems.\n", rowCount)
+		if err := insertRows(); err != nil {
 			return err
 		}
 		if lodestone, clickHouse, err = s.measureStorage(ctx); err != nil {
@@ -113,10 +129,22 @@ func (b *queryBenchmark) loadData(ctx context.Context, s *systems, seed uint64) 
 		}
 	}
 	fmt.Printf("%d rows on %d CPUs. Lodestone: %d parts, %.1f bytes per row. ClickHouse: %d parts, %.1f bytes per row.\n",
-		b.rowCount, runtime.NumCPU(), lodestone.partCount, lodestone.getBytesPerRow(), clickHouse.partCount, clickHouse.getBytesPerRow())
+		rowCount, runtime.NumCPU(), lodestone.partCount, lodestone.getBytesPerRow(), clickHouse.partCount, clickHouse.getBytesPerRow())
 	return nil
 }
 
+// insertIntoBoth sends request, whose data is in the Native format, to a node, and inserts the same data into table of ClickHouse.
+func (s *systems) insertIntoBoth(ctx context.Context, nodeIndex int, table string, request client.Request) error {
+	var inserts errgroup.Group
+	inserts.Go(func() error {
+		_, err := s.execute(ctx, nodeIndex, request)
+		return err
+	})
+	_, err := s.clickHouse.Insert(table, "Native", request.Data)
+	return errors.Join(err, inserts.Wait())
+}
+
+// insertRows gives both systems the rows in one part for each day.
 func (b *queryBenchmark) insertRows(ctx context.Context, s *systems, seed uint64) error {
 	const dayCount, maxBatchRows = 7, 1_000_000
 	if err := s.runOnBoth(ctx, "DROP TABLE IF EXISTS ads.events SYNC"); err != nil {
@@ -135,13 +163,8 @@ func (b *queryBenchmark) insertRows(ctx context.Context, s *systems, seed uint64
 			StartTime: queryDataStart.Add(time.Duration(index) * duration), Duration: duration,
 		}
 		body = nativeblock.Append(body[:0], workload.EventFields, generator.Generate(batch), nativeblock.Options{})
-		var inserts errgroup.Group
-		inserts.Go(func() error {
-			_, err := s.execute(ctx, index, client.Request{Query: workload.BuildInsert("ads.events", "Native"), Data: body})
-			return err
-		})
-		_, err := s.clickHouse.Insert("ads.events", "Native", body)
-		if err = errors.Join(err, inserts.Wait()); err == nil && (index+1)%batchesPerDay == 0 {
+		err := s.insertIntoBoth(ctx, index, "ads.events", client.Request{Query: workload.BuildInsert("ads.events", "Native"), Data: body})
+		if err == nil && (index+1)%batchesPerDay == 0 {
 			// Merging each day at once keeps the disk use near the final size.
 			err = s.runOnBoth(ctx, "OPTIMIZE TABLE ads.events PARTITION "+batch.StartTime.Format("20060102")+" FINAL")
 		}

@@ -28,7 +28,9 @@ func startSystems(ctx context.Context, env environment, nodeCores int) (*systems
 		return nil, err
 	}
 	s := &systems{clickHouse: clickHouse}
-	err = s.startCluster(ctx, localcluster.Options{Binary: env.binary, Directory: filepath.Join(env.directory, "lodestone"), NodeCores: nodeCores})
+	err = s.startCluster(ctx, localcluster.Options{
+		Binary: env.binary, Directory: filepath.Join(env.directory, "lodestone"), NodeCores: nodeCores, BasePort: env.basePort,
+	})
 	if err != nil {
 		return nil, errors.Join(err, clickHouse.Close())
 	}

@@ -74,6 +74,9 @@ func TestQueryPlans(t *testing.T) {
 	compareQueries(t, "plan", "SET optimize_arithmetic_operations_in_aggregate_functions = 1")
 }
 
+// TestRewrittenQueries compares queries for which the planner or the scan omits work.
+func TestRewrittenQueries(t *testing.T) { compareQueries(t, "rewritten") }
+
 func compareQueries(t *testing.T, class string, referenceStatements ...string) {
 	forEachShardCount(t, func(t *testing.T, shardCount int, startCluster func() *clustertest.Cluster) {
 		newQueryFixture(t, shardCount, startCluster, referenceStatements...).compareQueries(t, class, 400)

@@ -15,9 +15,8 @@ import (
 // TestSpilledQueries compares queries that exceed their memory limit. With several shards, the aggregations use the exchange.
 func TestSpilledQueries(t *testing.T) {
 	const (
-		shardRowCount = 400_000
-		columns       = "(id UInt64, user Nullable(UInt64), campaign UInt32, device LowCardinality(String), url String, cost Decimal(18, 4))"
-		values        = "number, nullIf(cityHash64(number) % 900000, 7), if(number % 2 = 0, 0, number % 101), ['phone', 'desktop', 'tv'][1 + number % 3], " +
+		columns = "(id UInt64, user Nullable(UInt64), campaign UInt32, device LowCardinality(String), url String, cost Decimal(18, 4))"
+		values  = "number, nullIf(cityHash64(number) % 900000, 7), if(number % 2 = 0, 0, number % 101), ['phone', 'desktop', 'tv'][1 + number % 3], " +
 			"concat('https://example.com/', toString(cityHash64(number, 1) % 700000)), toDecimal64(number % 1000, 4) / 8"
 		events = " FROM visits ARRAY JOIN [id, id + 5000000, id + 10000000, ifNull(user, 0)] AS event"
 		sides  = "SELECT count(), sum(a.id), sum(length(b.url)) FROM (SELECT user, id FROM visits WHERE id < 400000) AS a %s JOIN " +
@@ -26,6 +25,7 @@ func TestSpilledQueries(t *testing.T) {
 	forEachShardCount(t, func(t *testing.T, shardCount int, startCluster func() *clustertest.Cluster) {
 		engine, node := startReference(t, "CREATE TABLE visits "+columns+" ENGINE = Memory"), startCluster().Nodes[0]
 		node.Query(t, "CREATE TABLE visits "+columns+" ENGINE = MergeTree ORDER BY (campaign, id)")
+		shardRowCount := 400_000 / min(shardCount, 2)
 		for shard := range shardCount {
 			insert := fmt.Sprintf("INSERT INTO visits SELECT %s FROM numbers(%d, %d)", values, shard*shardRowCount, shardRowCount)
 			_, err := engine.Query(insert)

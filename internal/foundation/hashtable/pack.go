@@ -30,6 +30,7 @@ type packScratch struct {
 	words      []uint64
 	interned   []uint32
 	idByCode   []uint32
+	rows       []uint32
 	serialized []byte
 }
 

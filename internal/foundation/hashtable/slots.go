@@ -1,6 +1,11 @@
 package hashtable
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/simd"
+)
 
 const (
 	initialSlotCount = 256
@@ -9,6 +14,8 @@ const (
 	sparseSlotCount = 1 << 16
 	// level1SlotCount is the largest table that stays in a level 1 cache.
 	level1SlotCount = 1 << 12
+	// From uncachedSlotCount slots on, the keys of a table are unlikely to be in a level 2 cache.
+	uncachedSlotCount = 1 << 16
 	// probeBatchRows is the number of rows whose slots are loaded before the first of them is probed.
 	probeBatchRows = 128
 	tagMask        = 0xffffffff_00000000
@@ -21,8 +28,6 @@ type slotArray struct {
 	slots []uint64
 	shift uint
 	count int
-	// prefetched keeps the compiler from removing the loads of prefetch.
-	prefetched uint64
 }
 
 // reserve makes room for extraCount more keys.
@@ -50,17 +55,30 @@ func (s *slotArray) reserve(extraCount int) {
 	s.slots, s.shift = slots, shift
 }
 
-// prefetch loads the first slot of each hash. The loads are independent, so their cache misses overlap,
-// which they cannot do between the unpredictable branches of probing.
-func (s *slotArray) prefetch(hashes []uint64) {
+// prefetchSlots prefetches the first slot of each hash. Those cache misses overlap, which they cannot do between the
+// unpredictable branches of probing.
+func (s *slotArray) prefetchSlots(hashes []uint64) {
 	if len(s.slots) <= level1SlotCount {
 		return
 	}
-	slots, shift, sum := s.slots, s.shift&63, uint64(0)
-	for _, hash := range hashes {
-		sum += slots[hash>>shift]
+	positions, shift := make([]uint32, probeBatchRows)[:len(hashes)], s.shift&63
+	for index, hash := range hashes {
+		positions[index] = uint32(hash >> shift)
 	}
-	s.prefetched = sum
+	simd.PrefetchRows(s.slots, positions, 1)
+}
+
+// predictIDs returns the IDs that probing for hashes will probably find, so that their keys can be prefetched.
+func (s *slotArray) predictIDs(buffer *[probeBatchRows]uint32, hashes []uint64) []uint32 {
+	slots, shift, mask, count := s.slots, s.shift&63, uint64(len(s.slots)-1), 0
+	for _, hash := range hashes {
+		// With an equal tag, the high half is 0 and the low half is the ID. An empty slot is greater than any of those.
+		tag := hash & tagMask
+		id := min((slots[hash>>shift]^tag)-1, (slots[(hash>>shift+1)&mask]^tag)-1)
+		buffer[count%probeBatchRows] = uint32(id)
+		count += int(column.ToByte(id < NotFound))
+	}
+	return buffer[:count]
 }
 
 func (s *slotArray) reset() {

@@ -3,6 +3,7 @@ package hashtable
 import (
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -111,6 +112,22 @@ func TestLargeTableKeepsIDs(t *testing.T) {
 			ids := table.Insert([]column.Vector{column.NewFixed(keys[start : start+8192]...)}, 8192).GetRowIDs()
 			if !slices.Equal(ids, column.FillRange(nil, start, 8192)) {
 				t.Fatalf("keys from index %d have IDs from %d, expected their indexes", start, ids[0])
+			}
+		}
+	}
+}
+
+func TestLargeStringTableKeepsIDs(t *testing.T) {
+	const blockRows, keyCount = 8192, 2 * uncachedSlotCount
+	table, values := New([]*column.Type{column.String}), column.NewStrings("")
+	for index := 1; index < keyCount; index++ {
+		values.AppendString(strconv.Itoa(index))
+	}
+	for start := 0; start < 2*keyCount; start += blockRows {
+		expected := slices.Repeat(column.FillRange(nil, start%keyCount, blockRows), 2)
+		for _, keys := range []column.Vector{&column.Dictionary{Codes: expected, Values: values}, values.Gather(expected)} {
+			if ids := table.Insert([]column.Vector{keys}, len(expected)).GetRowIDs(); !slices.Equal(ids, expected) {
+				t.Fatalf("%T from index %d has IDs from %d, expected its indexes", keys, expected[0], ids[0])
 			}
 		}
 	}

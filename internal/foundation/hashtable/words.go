@@ -35,7 +35,7 @@ func (t *wordTable) insert(ids []uint32, keys []uint64) {
 		batchKeys, batchHashes := keys[start*t.width:end*t.width], hashes[:end-start]
 		t.hashKeys(batchHashes, batchKeys)
 		t.reserveKeys(end - start)
-		t.prefetch(batchHashes)
+		t.prefetchSlots(batchHashes)
 		if t.width == 1 {
 			t.insertNarrow(ids[start:end], batchKeys, batchHashes)
 		} else {

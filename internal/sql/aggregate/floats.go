@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"math"
+	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 )
@@ -35,8 +36,11 @@ func appendAsFloats[T column.Number](buffer []float64, vector column.Vector) []f
 }
 
 func appendConverted[From, To column.Number](buffer []To, values []From) []To {
-	for _, value := range values {
-		buffer = append(buffer, To(value))
+	start := len(buffer)
+	buffer = slices.Grow(buffer, len(values))[:start+len(values)]
+	added := buffer[start:][:len(values)]
+	for index, value := range values {
+		added[index] = To(value)
 	}
 	return buffer
 }

@@ -88,9 +88,21 @@ func (a *momentAccumulator) Grow(groupCount int) { a.states = hashtable.Grow(a.s
 func (a *momentAccumulator) Add(groups *hashtable.Assignment, arguments []column.Vector) {
 	last := len(arguments) - 1
 	a.x = appendFloats(a.x[:0], arguments[0], a.types[0].Scale)
-	a.y = appendFloats(a.y[:0], arguments[last], a.types[last].Scale)
-	for row, id := range groups.GetRowIDs() {
-		m, x, y := &a.states[id], a.x[row], a.y[row]
+	yValues := a.x
+	if last > 0 {
+		a.y = appendFloats(a.y[:0], arguments[last], a.types[last].Scale)
+		yValues = a.y
+	}
+	if groups.RunEnds != nil {
+		start := uint32(0)
+		for run, end := range groups.RunEnds {
+			a.states[groups.IDs[run]].addRun(a.x[start:end], yValues[start:end])
+			start = end
+		}
+		return
+	}
+	for row, id := range groups.IDs {
+		m, x, y := &a.states[id], a.x[row], yValues[row]
 		m[momentCount]++
 		m[momentX] += x
 		m[momentY] += y
@@ -98,6 +110,16 @@ func (a *momentAccumulator) Add(groups *hashtable.Assignment, arguments []column
 		m[momentXY] += x * y
 		m[momentYY] += y * y
 	}
+}
+
+// addRun keeps the sums in registers. It adds in the order of the rows, so it rounds as Add does for single rows.
+func (m *moments) addRun(xValues, yValues []float64) {
+	sumX, sumY, sumXX, sumXY, sumYY := m[momentX], m[momentY], m[momentXX], m[momentXY], m[momentYY]
+	for row, x := range xValues {
+		y := yValues[row]
+		sumX, sumY, sumXX, sumXY, sumYY = sumX+x, sumY+y, sumXX+x*x, sumXY+x*y, sumYY+y*y
+	}
+	*m = moments{m[momentCount] + float64(len(xValues)), sumX, sumY, sumXX, sumXY, sumYY}
 }
 
 func (a *momentAccumulator) GatherStates(ids []uint32) column.Vector {

@@ -8,6 +8,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/hashtable"
+	"lodestone.example/lodestone.git/internal/foundation/simd"
 	"lodestone.example/lodestone.git/internal/foundation/sortkey"
 )
 
@@ -34,28 +35,33 @@ func resolveExtreme(rule selectionRule) func(call) (*Function, error) {
 }
 
 var extremeAccumulators = numberConstructors[func(selectionRule) Accumulator]{
-	defineExtreme[uint8](0, math.MaxUint8), defineExtreme[uint16](0, math.MaxUint16),
-	defineExtreme[uint32](0, math.MaxUint32), defineExtreme[uint64](0, math.MaxUint64),
-	defineExtreme[int8](math.MinInt8, math.MaxInt8), defineExtreme[int16](math.MinInt16, math.MaxInt16),
-	defineExtreme[int32](math.MinInt32, math.MaxInt32), defineExtreme[int64](math.MinInt64, math.MaxInt64),
-	defineExtreme(float32(math.NaN()), float32(math.NaN())), defineExtreme(math.NaN(), math.NaN()),
+	defineIntegerExtreme[uint8](0, math.MaxUint8), defineIntegerExtreme[uint16](0, math.MaxUint16),
+	defineIntegerExtreme[uint32](0, math.MaxUint32), defineIntegerExtreme[uint64](0, math.MaxUint64),
+	defineIntegerExtreme[int8](math.MinInt8, math.MaxInt8), defineIntegerExtreme[int16](math.MinInt16, math.MaxInt16),
+	defineIntegerExtreme[int32](math.MinInt32, math.MaxInt32), defineIntegerExtreme[int64](math.MinInt64, math.MaxInt64),
+	defineExtreme(float32(math.NaN()), float32(math.NaN()), nil), defineExtreme(math.NaN(), math.NaN(), nil),
 }
 
-func defineExtreme[T column.Number](lowest, highest T) func(selectionRule) Accumulator {
+func defineIntegerExtreme[T column.Integer](lowest, highest T) func(selectionRule) Accumulator {
+	return defineExtreme(lowest, highest, simd.FindBounds[T])
+}
+
+func defineExtreme[T column.Number](lowest, highest T, findBounds func([]T) (T, T)) func(selectionRule) Accumulator {
 	return func(rule selectionRule) Accumulator {
 		if rule == keepGreatest {
-			return &extreme[T]{isMaximum: true, identity: lowest}
+			return &extreme[T]{isMaximum: true, identity: lowest, findBounds: findBounds}
 		}
-		return &extreme[T]{identity: highest}
+		return &extreme[T]{identity: highest, findBounds: findBounds}
 	}
 }
 
 // extreme is min or max of a number. Its state is NULL for an empty group.
 type extreme[T column.Number] struct {
-	isMaximum bool
-	identity  T
-	values    []T
-	isEmpty   []uint8
+	isMaximum  bool
+	identity   T
+	values     []T
+	isEmpty    []uint8
+	findBounds func([]T) (minimum, maximum T) // Nil for floats.
 }
 
 func (e *extreme[T]) Grow(groupCount int) {
@@ -96,6 +102,14 @@ func (e *extreme[T]) addRows(ids []uint32, values []T) {
 }
 
 func (e *extreme[T]) reduce(state T, values []T) T {
+	const minimumVectorRows = 64
+	if e.findBounds != nil && len(values) >= minimumVectorRows {
+		minimum, maximum := e.findBounds(values)
+		if e.isMaximum {
+			return max(state, maximum)
+		}
+		return min(state, minimum)
+	}
 	if e.isMaximum {
 		for _, value := range values {
 			if value > state || isNaN(state) {

@@ -229,6 +229,7 @@ func (r *fragmentRun) openScan(environment *operator.Environment, snapshot *part
 			request.Output = append(request.Output, source.Name)
 		}
 	}
+	request.LaterSteps = steps
 	for request.IsStreamed && len(steps) > 0 && steps[0].Distinct == nil && steps[0].Limit == nil { // Those two take a shared lock.
 		request.Steps, steps = append(request.Steps, steps[0]), steps[1:]
 	}

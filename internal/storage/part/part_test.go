@@ -17,6 +17,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/sortkey"
+	"lodestone.example/lodestone.git/internal/storage/codec"
 	"lodestone.example/lodestone.git/internal/storage/part"
 	"lodestone.example/lodestone.git/internal/storage/part/parttest"
 )
@@ -100,6 +101,15 @@ func checkCodes(t *testing.T, reader *part.Reader, segment *part.Segment, granul
 		}
 	}
 	vectortest.CheckEqual(t, "codes", actual, expected)
+	for detail, limit := range map[codec.StringDetail]int{codec.StringEmptiness: 1, codec.StringLength: math.MaxInt} {
+		placeholders, err := reader.ReadDetail(segment, granule, id, nil, detail)
+		require.NoError(t, err)
+		for row := range actual.Len() {
+			if length := len(placeholders.(column.StringVector).Get(row)); length != min(len(actual.Get(row)), limit) {
+				t.Fatalf("column %d, row %d, detail %d: length %d for a string of %d bytes", id, row, detail, length, len(actual.Get(row)))
+			}
+		}
+	}
 }
 
 // checkRange requires the flags to be exact, and bounds to be exact where they exist. Integers must have bounds.

@@ -57,7 +57,7 @@ func getGroup(value []byte, match []int, group int) []byte {
 func (b *Builder) extractGroup(node *Node, expression *matcher, group int) *Node {
 	b.requireKinds(column.Kind.IsString, node)
 	return b.apply(column.String, transformStrings(func(buffer, value []byte) []byte {
-		return append(buffer, getGroup(value, expression.findFirst(value), group)...)
+		return append(buffer, getGroup(value, expression.findFrom(value, 0, new(matchBuffer)), group)...)
 	}), node)
 }
 
@@ -66,7 +66,8 @@ func bindExtractAll(b *Builder, arguments []*Node) *Node {
 	expression := b.requireRegexp(arguments[1])
 	group := min(expression.compiled.NumSubexp(), 1)
 	return b.splitStrings(arguments[0], func(parts *column.Strings, value []byte) {
-		for match := expression.findFirst(value); match != nil && match[1] > match[0]; match = b.findNextMatch(expression, value, match[1]) {
+		var bounds matchBuffer
+		for match := expression.findFrom(value, 0, &bounds); match != nil && match[1] > match[0]; match = b.findNextMatch(expression, value, match[1], &bounds) {
 			parts.Append(getGroup(value, match, group))
 		}
 	})
@@ -79,7 +80,8 @@ func bindSplitByRegexp(b *Builder, arguments []*Node) *Node {
 	expression := b.requireRegexp(arguments[0])
 	return b.splitStrings(arguments[1], func(parts *column.Strings, value []byte) {
 		start := 0
-		for match := expression.findFirst(value); match != nil && match[1] > match[0]; match = b.findNextMatch(expression, value, start) {
+		var bounds matchBuffer
+		for match := expression.findFrom(value, 0, &bounds); match != nil && match[1] > match[0]; match = b.findNextMatch(expression, value, start, &bounds) {
 			parts.Append(value[start:match[0]])
 			start = match[1]
 		}
@@ -132,7 +134,12 @@ func bindRegexpReplace(limit int) binder {
 		}
 		operation := transformStrings(func(buffer, value []byte) []byte {
 			copied := 0
-			for match := range expression.findAll(value, limit) {
+			var bounds matchBuffer
+			for cursor := (matchCursor{}); cursor.matchCount != limit; {
+				match := expression.findNext(value, &cursor, &bounds)
+				if match == nil {
+					break
+				}
 				buffer, copied = append(buffer, value[copied:match[0]]...), match[1]
 				for index := range parts {
 					if buffer = append(buffer, parts[index].text...); parts[index].group >= 0 {

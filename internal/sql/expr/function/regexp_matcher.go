@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"iter"
 	"regexp"
 	"regexp/syntax"
 	"slices"
@@ -32,7 +31,9 @@ const (
 // matcher is a regular expression whose searches return arbitrary results, quickly, once a context has ended.
 type matcher struct {
 	ctx              context.Context // It is the lifetime of the statement.
+	tree             *syntax.Regexp
 	compiled         *regexp.Regexp
+	backtracker      *backtracker // Nil for a long pattern, and for one that comes from a row.
 	instructionCount int
 	sizeBytes        int
 	looksBehind      bool // A match can depend on the character before it.
@@ -42,10 +43,15 @@ type matcher struct {
 
 func (b *Builder) compileConstantRegexp(source string) (*matcher, error) {
 	m, err := compileRegexp(b.budget.Context(), source, maximumRegexpBytes)
-	if err == nil {
-		b.hold(m.sizeBytes)
+	if err != nil {
+		return nil, err
 	}
-	return m, err
+	m.backtracker = newBacktracker(m.tree)
+	if m.backtracker != nil {
+		m.sizeBytes += m.backtracker.getSizeBytes()
+	}
+	b.hold(m.sizeBytes)
+	return m, nil
 }
 
 // compileVariableRegexp is safe for concurrent use by kernels.
@@ -69,7 +75,7 @@ func compileRegexp(ctx context.Context, source string, limitBytes int) (*matcher
 	if err != nil {
 		return refuse(err)
 	}
-	m := &matcher{ctx: ctx, instructionCount: countInstructions(tree), looksBehind: hasLookBehind(tree)}
+	m := &matcher{ctx: ctx, tree: tree, instructionCount: countInstructions(tree), looksBehind: hasLookBehind(tree)}
 	m.sizeBytes = m.instructionCount * (instructionBytes + groupBytes*tree.MaxCap())
 	if m.sizeBytes > limitBytes {
 		return refuse(tooLarge)
@@ -124,54 +130,61 @@ func (m *matcher) isQuick(sizeBytes int) bool {
 }
 
 func (m *matcher) match(value []byte) bool {
-	if m.isQuick(len(value)) {
-		return m.compiled.Match(value)
+	if !m.isQuick(len(value)) {
+		return m.compiled.MatchReader(m.newText(value))
 	}
-	return m.compiled.MatchReader(m.newText(value))
-}
-
-// findFirst returns the bounds of the first match and of its groups, or nil.
-func (m *matcher) findFirst(value []byte) []int {
-	if m.isQuick(len(value)) {
-		return m.compiled.FindSubmatchIndex(value)
-	}
-	return m.compiled.FindReaderSubmatchIndex(m.newText(value))
-}
-
-// findAll yields the results of FindAllSubmatchIndex, each of whose searches can read the rest of value.
-func (m *matcher) findAll(value []byte, limit int) iter.Seq[[]int] {
-	return func(yield func([]int) bool) {
-		if m.isQuick(len(value) * len(value)) {
-			for _, match := range m.compiled.FindAllSubmatchIndex(value, limit) {
-				if !yield(match) {
-					return
-				}
-			}
-			return
-		}
-		for position, previousEnd, count := 0, -1, 0; count != limit && position <= len(value); {
-			match := m.findFrom(value, position)
-			if match == nil {
-				return
-			}
-			if match[1] != previousEnd { // An empty match directly after another does not count.
-				if count++; !yield(match) {
-					return
-				}
-			}
-			position, previousEnd = match[1], match[1]
-			if match[0] == match[1] {
-				_, width := utf8.DecodeRune(value[position:])
-				position += max(width, 1)
-			}
+	if m.backtracker != nil {
+		if isFound, isDecided := m.backtracker.search(value, 0, make([]int, 2)); isDecided {
+			return isFound
 		}
 	}
+	return m.compiled.Match(value)
 }
 
-// findFrom is findFirst for the matches from position on. ^ and \b see the character before it.
-func (m *matcher) findFrom(value []byte, position int) []int {
+// matchBuffer has room for the bounds of a match and of the groups that a replacement can name.
+type matchBuffer [20]int
+
+// matchCursor is the state of an iteration over the results of FindAllSubmatchIndex.
+type matchCursor struct {
+	position, previousEnd, matchCount int
+}
+
+// findNext returns the next match in value, or nil. Each search can read the rest of value.
+func (m *matcher) findNext(value []byte, cursor *matchCursor, buffer *matchBuffer) []int {
+	for cursor.position <= len(value) {
+		match := m.findFrom(value, cursor.position, buffer)
+		if match == nil {
+			break
+		}
+		isNew := cursor.matchCount == 0 || match[1] != cursor.previousEnd // An empty match directly after another does not count.
+		cursor.position, cursor.previousEnd = match[1], match[1]
+		if match[0] == match[1] {
+			_, width := utf8.DecodeRune(value[cursor.position:])
+			cursor.position += max(width, 1)
+		}
+		if isNew {
+			cursor.matchCount++
+			return match
+		}
+	}
+	return nil
+}
+
+// findFrom returns the bounds of the first match from position on and of its groups, or nil. ^ and \b see the character
+// before position. The result can alias buffer.
+func (m *matcher) findFrom(value []byte, position int, buffer *matchBuffer) []int {
+	if boundCount := 2 + 2*m.compiled.NumSubexp(); m.backtracker != nil && boundCount <= len(buffer) && m.isQuick(len(value)) {
+		if isFound, isDecided := m.backtracker.search(value, position, buffer[:boundCount]); isFound {
+			return buffer[:boundCount]
+		} else if isDecided {
+			return nil
+		}
+	}
 	if position == 0 || !m.looksBehind {
-		return shiftMatch(m.findFirst(value[position:]), position)
+		if m.isQuick(len(value) - position) {
+			return shiftMatch(m.compiled.FindSubmatchIndex(value[position:]), position)
+		}
+		return shiftMatch(m.compiled.FindReaderSubmatchIndex(m.newText(value[position:])), position)
 	}
 	// The last byte of a longer character reads as one invalid character, which is no letter or newline either.
 	match := m.getContinuation().FindReaderSubmatchIndex(m.newText(value[position-1:]))

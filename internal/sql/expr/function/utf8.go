@@ -1,6 +1,7 @@
 package function
 
 import (
+	"encoding/binary"
 	"math"
 	"math/bits"
 	"slices"
@@ -23,6 +24,10 @@ func isASCII(value []byte) bool {
 
 // countCodePoints counts the bytes that do not continue a sequence.
 func countCodePoints(value []byte) (count int) {
+	for ; len(value) >= 8; value = value[8:] {
+		word := binary.LittleEndian.Uint64(value)
+		count += 8 - bits.OnesCount64(word&^(word<<1)&0x80808080_80808080) // A continuation byte starts with the bits 10.
+	}
 	for _, character := range value {
 		count += int(column.ToByte(utf8.RuneStart(character)))
 	}

@@ -152,15 +152,9 @@ func sliceRunes(value []byte, position, count int64) []byte {
 }
 
 // findNextMatch returns the first match from the offset start. In format 1, an anchor took that for the start of the text.
-func (b *Builder) findNextMatch(expression *matcher, value []byte, start int) []int {
+func (b *Builder) findNextMatch(expression *matcher, value []byte, start int, buffer *matchBuffer) []int {
 	if !b.isVersion1() {
-		return expression.findFrom(value, start)
+		return expression.findFrom(value, start, buffer)
 	}
-	match := expression.findFirst(value[start:])
-	for index, offset := range match {
-		if offset >= 0 {
-			match[index] += start
-		}
-	}
-	return match
+	return shiftMatch(expression.findFrom(value[start:], 0, buffer), start)
 }

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"bytes"
 	"slices"
 	"sync/atomic"
 
@@ -56,6 +57,10 @@ func (b *Bound) SelectRows(keys column.Vector, buffer []uint32) []uint32 {
 		return selectNumbers(b, v.Values, rows)
 	case *column.Fixed[uint64]:
 		return selectNumbers(b, v.Values, rows)
+	case *column.Fixed[int8]:
+		return selectNumbers(b, v.Values, rows)
+	case *column.Fixed[int16]:
+		return selectNumbers(b, v.Values, rows)
 	case *column.Fixed[int32]:
 		return selectNumbers(b, v.Values, rows)
 	case *column.Fixed[int64]:
@@ -64,9 +69,36 @@ func (b *Bound) SelectRows(keys column.Vector, buffer []uint32) []uint32 {
 		return selectNumbers(b, v.Values, rows)
 	case *column.Fixed[float64]:
 		return selectNumbers(b, v.Values, rows)
+	case column.StringVector:
+		return b.selectStrings(v, rows)
 	}
 	for row := range keys.Len() {
 		if !b.Excludes(keys, row) {
+			rows = append(rows, uint32(row))
+		}
+	}
+	return rows
+}
+
+func (b *Bound) selectStrings(keys column.StringVector, rows []uint32) []uint32 {
+	if dictionary, ok := keys.(*column.Dictionary); ok && dictionary.Values.Len() < keys.Len()/2 {
+		isKept := make([]bool, dictionary.Values.Len())
+		for _, code := range b.selectStrings(dictionary.Values, rows) {
+			isKept[code] = true
+		}
+		for row, code := range dictionary.Codes {
+			if isKept[code] {
+				rows = append(rows, uint32(row))
+			}
+		}
+		return rows
+	}
+	bound, excludedOrder := b.value.(column.StringVector).Get(0), 1
+	if b.cutoff.Key.Descending {
+		excludedOrder = -1
+	}
+	for row := range keys.Len() {
+		if bytes.Compare(keys.Get(row), bound) != excludedOrder {
 			rows = append(rows, uint32(row))
 		}
 	}

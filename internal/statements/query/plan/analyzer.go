@@ -43,6 +43,8 @@ type Options struct {
 	Parameters  map[string]string
 	// CheckUnscopedRead, if not nil, can refuse a stored table whose scope neither read_scope nor a table function states.
 	CheckUnscopedRead func(sql.TableName) error
+
+	isStored bool // The keys and calls of an aggregation are those of stored states, so they stay as written.
 }
 
 // analyzer holds the state that all SELECTs of a statement share.

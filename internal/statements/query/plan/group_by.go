@@ -27,6 +27,14 @@ func (s *selectAnalyzer) addAggregation(c *clauses) error {
 	if err != nil {
 		return err
 	}
+	// In a totals row every key has its default value, and so has a key in a grouping set that lacks it.
+	if !s.options.isStored && !s.query.WithTotals && s.grouping.sets == nil {
+		keys = s.removeDependentKeys(keys)
+	}
+	// A projection must find the calls as they are written.
+	if table := s.pipeline.Source.Table; !s.options.isStored && (table == nil || len(table.definition.Projections) == 0) {
+		calls = s.factorLinearSums(calls)
+	}
 	inputs := slices.Clone(keys)
 	for _, call := range calls {
 		inputs = append(inputs, call.Arguments...)

@@ -172,7 +172,7 @@ func (storedQueryReservation) Release() {}
 
 // analyzeStoredQuery plans query over table. It refuses an expression whose value does not depend on the rows alone.
 func analyzeStoredQuery(table *schema.Table, query *sql.Select) (*analyzer, relation, error) {
-	options := Options{Settings: settings.Default()}
+	options := Options{Settings: settings.Default(), isStored: true}
 	options.Settings.UseProjections = false
 	a := newAnalyzer(context.Background(), tableHost{table}, options, storedQueryReservation{})
 	result, err := a.analyzeUnion(query, &withScope{settings: options.Settings})

@@ -15,8 +15,10 @@ const maximumConditionCount = 63
 
 // condition is one operand of the AND of the filter.
 type condition struct {
-	program *expr.Program
-	inputs  []int // Indexes of Request.Columns.
+	expression sql.Expression
+	program    *expr.Program
+	inputs     []int        // Indexes of Request.Columns.
+	reads      []columnRead // For each of inputs.
 	// isSimple says that the condition cannot fail and reads no long strings, so it can be evaluated earlier
 	// than it is written.
 	isSimple bool
@@ -38,7 +40,7 @@ func (s *scanner) compileConditions(fields []column.Field, options expr.Options)
 		if err != nil {
 			return err
 		}
-		c := condition{program: program, inputs: program.UsedInputs(), isSimple: isComparison(operand, s.findColumn)}
+		c := condition{expression: operand, program: program, inputs: program.UsedInputs(), isSimple: isComparison(operand, s.findColumn)}
 		for _, index := range c.inputs {
 			t := fields[index].Type
 			c.isSimple = c.isSimple && (t.Kind != column.KindString || t.LowCardinality) && len(t.Elements) == 0

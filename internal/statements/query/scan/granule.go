@@ -6,6 +6,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
+	"lodestone.example/lodestone.git/internal/storage/codec"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -26,8 +27,9 @@ type granuleReader struct {
 	isWhole   bool
 	readBytes uint64
 
-	whole   []column.Vector // For each column, all its rows if they have been decoded.
-	buffers []column.Vector // For each column, reusable storage for some rows of whole.
+	whole   []column.Vector      // For each column, all its rows if they have been decoded.
+	buffers []column.Vector      // For each column, reusable storage for some rows of whole.
+	details []codec.StringDetail // For each column, the detail of its vectors in whole and block.
 }
 
 func newGranuleReader(reader *part.Reader, sources []plan.SourceColumn, reservation *operator.Reservation) granuleReader {
@@ -35,6 +37,7 @@ func newGranuleReader(reader *part.Reader, sources []plan.SourceColumn, reservat
 	return granuleReader{
 		reader: reader, sources: sources, reservation: reservation, block: column.Block{Vectors: make([]column.Vector, len(sources))},
 		whole: make([]column.Vector, len(sources)), buffers: make([]column.Vector, len(sources)),
+		details: make([]codec.StringDetail, len(sources)),
 	}
 }
 
@@ -44,22 +47,26 @@ func (g *granuleReader) begin(segment *part.Segment, index int) {
 	clear(g.whole)
 }
 
-// load sets the vectors of block that have the given indexes.
-func (g *granuleReader) load(indexes []int) (err error) {
-	for _, index := range indexes {
+// load sets the vectors of block for reads.
+func (g *granuleReader) load(reads []columnRead) (err error) {
+	for _, read := range reads {
+		index := read.index
+		if g.details[index] < read.detail || g.block.Vectors[index] == nil && g.whole[index] == nil {
+			g.details[index], g.block.Vectors[index], g.whole[index] = read.detail, nil, nil
+		}
 		vector := g.block.Vectors[index]
 		switch {
 		case vector != nil:
 			continue
 		case g.isWhole:
-			vector, err = g.reader.Read(g.segment, g.index, g.sources[index].ID)
+			vector, err = g.reader.ReadDetail(g.segment, g.index, g.sources[index].ID, nil, read.detail)
 			g.whole[index] = vector
 		case g.whole[index] != nil:
 			g.buffers[index] = column.GatherInto(g.buffers[index], g.whole[index], g.rows)
 			g.block.Vectors[index] = g.buffers[index]
 			continue
 		default:
-			vector, err = g.reader.ReadRows(g.segment, g.index, g.sources[index].ID, g.rows)
+			vector, err = g.reader.ReadDetail(g.segment, g.index, g.sources[index].ID, g.rows, read.detail)
 		}
 		if err != nil {
 			return err

@@ -60,6 +60,8 @@ type Request struct {
 	IsStreamed bool
 	// Steps, which must be row-local, are applied to the rows of a streamed scan before its worker releases the slot.
 	Steps []plan.Step
+	// LaterSteps, which are optional and begin with Steps, are the only consumer of Output. The scan then omits the content of strings that they only measure.
+	LaterSteps []plan.Step
 }
 
 // scanner is the state that the workers of a scan share.
@@ -69,7 +71,7 @@ type scanner struct {
 	defaults   schema.Defaults
 	conditions []condition
 	pruneOrder []int // Indexes of conditions.
-	output     []int // Indexes of Columns.
+	output     []columnRead
 
 	partitionKeyColumns []schema.ColumnID
 
@@ -103,9 +105,9 @@ func NewStream(environment *operator.Environment, request Request) (operator.Str
 	if err := s.compileConditions(fields, environment.Options); err != nil {
 		return operator.Stream{}, err
 	}
+	s.planReads()
 	stream := operator.Stream{}
 	for _, name := range request.Output {
-		s.output = append(s.output, s.findColumn(name))
 		stream.Fields = append(stream.Fields, fields[s.findColumn(name)])
 	}
 	stream.AcceptCutoff = func(cutoff *operator.Cutoff) {

@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/storage/codec"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -233,8 +234,8 @@ func (w *worker) readRows(undecided *conditionSet) error {
 		return err
 	}
 	w.result.RowCount, w.result.Vectors = block.RowCount, w.result.Vectors[:0]
-	for _, index := range w.output {
-		w.result.Vectors = append(w.result.Vectors, block.Vectors[index])
+	for _, read := range w.output {
+		w.result.Vectors = append(w.result.Vectors, block.Vectors[read.index])
 	}
 	return w.emit(&w.result)
 }
@@ -244,7 +245,7 @@ func (w *worker) applyCutoff() error {
 	if bound == nil {
 		return nil
 	}
-	if err := w.granule.load([]int{w.cutoffColumn}); err != nil {
+	if err := w.granule.load([]columnRead{{w.cutoffColumn, codec.StringContent}}); err != nil {
 		return err
 	}
 	w.passed = bound.SelectRows(w.granule.block.Vectors[w.cutoffColumn], w.passed)
@@ -260,7 +261,7 @@ func (w *worker) getEvaluator(index int) *expr.Evaluator {
 }
 
 func (w *worker) applyCondition(index int) (err error) {
-	if err := w.granule.load(w.conditions[index].inputs); err != nil {
+	if err := w.granule.load(w.conditions[index].reads); err != nil {
 		return err
 	}
 	w.Counters.ComputingCount.Add(1)
