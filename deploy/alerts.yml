@@ -117,3 +117,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses inserts because it is overloaded"
           runbook: First look
+      - alert: LodestoneKafkaStalled
+        expr: lodestone_kafka_paused + lodestone_kafka_failing > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.view }} stores nothing from partition {{ $labels.partition }} of {{ $labels.topic }}"
+          runbook: A Kafka consumer is paused

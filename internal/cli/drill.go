@@ -61,9 +61,10 @@ The subcommands run each phase alone against an existing cluster.`,
 	set.BoolVar(&cluster.PinCores, "pin", false, "bind each node to its own CPUs (2, or --node-cores), and the rest of the drill to the others")
 	set.BoolVar(&cluster.Secure, "secure", false, "use TLS and passwords everywhere")
 	set.StringVar(&restoreMode, "restore", config.RestoreManual, "manual: by SYSTEM RESTORE REPLICA, after a check of the refusals; auto: without a command")
-	flags.register(command, registerSeedFlags, registerLoadFlags, registerFaultFlags)
+	flags.register(command, registerSeedFlags, registerLoadFlags, registerFaultFlags, registerSourceFlags)
 	output.register(command)
 	command.AddCommand(newDrillPhaseCommands()...)
+	command.AddCommand(newDrillBrokerCommand())
 	return command
 }
 

@@ -120,6 +120,12 @@ func printStatus(output io.Writer, status *admin.ClusterStatus, listsAll bool) e
 			table.InSyncReplicaCount, 3*table.ShardCount, formatCount(table.RowCount), formatCount(table.PartCount), humanize.IBytes(table.SizeBytes))
 	}
 	printZones(w, status.Zones)
+	for index, view := range status.Kafka {
+		if index == 0 {
+			fmt.Fprintln(w, "\nKAFKA VIEW\tPARTITIONS\tLAG\tTIME TO CURRENT")
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", sanitizeText(view.View), view.States, formatCount(view.Lag), view.TimeToCurrent)
+	}
 	printShards(w, status.Shards, listsAll || len(status.Shards) <= maxListedCount/3)
 	return w.Flush()
 }
@@ -136,7 +142,7 @@ func printProblems(w io.Writer, problems []admin.Problem, listsAll bool) {
 		if len(problem.WaitingFor) > 0 {
 			fmt.Fprintf(w, "    Waits for: %s\n", strings.Join(problem.WaitingFor, ", "))
 		}
-		fmt.Fprintf(w, "    Action: %s\n", problem.Action)
+		fmt.Fprintf(w, "    Action: %s\n", sanitizeText(problem.Action))
 	}
 }
 

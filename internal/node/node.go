@@ -263,10 +263,11 @@ func (n *node) assembleServices(budget memoryBudget) error {
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Ingest: inserts, Streams: streamService,
 		Projections: n.startProjections(tables, partCache, budget),
 		Logger:      n.Logger, GetCurrentTopology: n.currentTopology.Load, QueryMemoryLimitBytes: budget.queryBytes, QueryDisk: queryDisk})
+	n.runUntilCleanup(statements.GetKafka().Run)
 	var monitor coordinator.Monitor
 	n.admin = admin.New(admin.Config{Topology: nodes, NodeName: n.Name, RestoreMode: cluster.Restore, Authenticator: n.authenticator,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Logger: n.Logger,
-		GetCurrentTopology: n.currentTopology.Load,
+		GetCurrentTopology: n.currentTopology.Load, ListKafkaStatuses: statements.GetKafka().ListStatuses,
 		CheckCoordinators: func(ctx context.Context) []coordinator.MemberStatus {
 			return monitor.ListMembers(ctx, cluster, etcd)
 		}})

@@ -183,6 +183,14 @@ func (g *group) readRegistryDigest(ctx context.Context) (string, error) {
 	return state.GetDigest().String(), nil
 }
 
+// IsLeader reports whether this node leads its group of the table.
+func (h *Host) IsLeader(tableUUID string) (isLeader bool) {
+	if g := h.findGroup(tableUUID); g != nil {
+		g.readState(func() { isLeader = g.machine.GetStatus().IsLeader })
+	}
+	return isLeader
+}
+
 // ListParts returns the part files of a table, except those of detached partitions. The files that only running
 // queries retain are inactive.
 func (h *Host) ListParts(tableUUID string) []PartInfo { return h.listParts(tableUUID, false) }

@@ -24,6 +24,7 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	f.wipeRegistry()
 	f.verifyContent()
 	f.waitForStatus("the automatic restore is reported", func(status admin.ClusterStatus) bool { return len(status.Restores) > 0 })
+	f.startKafkaView()
 	metrics := ""
 	for _, node := range f.Nodes {
 		text, err := fetchPath(t, node.Client, "/metrics")
@@ -63,6 +64,7 @@ func TestStatusPageInBrowser(t *testing.T) {
 	f.createTable("ads.`<img src=x>`")
 	f.Nodes[2].Kill()
 	f.waitForHealth(admin.Degraded)
+	f.startKafkaView()
 
 	arguments := []string{"--headless", "--disable-gpu", "--no-first-run", "--disable-background-networking", "--disable-component-update",
 		"--disable-sync", "--disable-quic", "--user-data-dir=" + t.TempDir(), "--virtual-time-budget=3000", "--dump-dom"}
@@ -73,7 +75,7 @@ func TestStatusPageInBrowser(t *testing.T) {
 	defer cancel()
 	output, err := exec.CommandContext(ctx, browser, append(arguments, "http://"+f.Nodes[0].HTTPAddress+"/status")...).Output()
 	require.NoError(t, err)
-	require.Contains(t, string(output), "2 of 3 nodes are in sync", "× s1r3", "✓ s1r1", "400 rows", "ads.&lt;img src=x&gt;")
+	require.Contains(t, string(output), "2 of 3 nodes are in sync", "× s1r3", "✓ s1r1", "400 rows", "ads.&lt;img src=x&gt;", "1 of 2 current, 1 paused")
 	if strings.Contains(string(output), "<img") {
 		t.Fatal("a table name became markup")
 	}

@@ -135,6 +135,11 @@ var scenarios = map[string]func(f *fixture, run func(expectedTexts ...string)){
 		run("a merge keeps failing: partition ID " + evenPartition)
 		run("HEALTHY")
 	},
+	"A Kafka consumer is paused": func(f *fixture, run func(...string)) {
+		f.startKafkaView()
+		run("the message at offset 0 is bad", "SKIP STREAM", "ads.messages\tmessages\t1\tpaused\t1")
+		f.Nodes[0].Query(f.t, "DROP VIEW ads.messages")
+	},
 	"A corrupt part": func(f *fixture, run func(...string)) {
 		flipBit(f.t, f.mergePartitions(f.Nodes[2]), 100)
 		run("corrupt")

@@ -8,6 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 func TestViewsOfNullTableStoreEachInsertOnce(t *testing.T) {
@@ -44,7 +45,11 @@ func TestViewsOfNullTableStoreEachInsertOnce(t *testing.T) {
 	expectResult(t, node, "SELECT name, engine, as_select != '' FROM system.tables WHERE name IN ('messages', 'rejected') ORDER BY name",
 		"messages Null 0, rejected MaterializedView 1")
 	expectResult(t, node, "DESCRIBE messages", "body String     , origin String DEFAULT \\'web\\'   ")
-	runStatements(t, node, "DROP VIEW rejected", "DROP DATABASE IF EXISTS absent")
+	const batch = "INSERT INTO messages (body) SETTINGS insert_stream = 's', insert_stream_from = %d, insert_stream_to = %d VALUES ('%s')"
+	expectError(t, node, fmt.Sprintf(batch, 0, 1, "bad"), errcode.NotImplemented, "exactly one view")
+	runStatements(t, node, "DROP VIEW rejected", fmt.Sprintf(batch, 0, 1, "bad"), fmt.Sprintf(batch, 1, 2, `{"floors": [3]}`), fmt.Sprintf(batch, 1, 2, `{"floors": [3]}`))
+	expectError(t, node, fmt.Sprintf(batch, 0, 3, `{"floors": [3]}`), errcode.DuplicateDataPart, "offset")
+	expectResult(t, node, "SELECT count() FROM bids", "7")
 	expectResult(t, node, "SHOW TABLES", "bids, bids_view, messages")
 }
 

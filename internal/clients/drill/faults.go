@@ -24,6 +24,11 @@ func (s *shardLoad) injectFault(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("wait for the middle of the drain: %w", err)
 	}
+	return s.applyFaultNow(ctx)
+}
+
+func (s *shardLoad) applyFaultNow(ctx context.Context) error {
+	options := s.load.options
 	processes, err := s.chooseFaultyProcesses(ctx)
 	if err != nil {
 		return err

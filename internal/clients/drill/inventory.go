@@ -82,7 +82,7 @@ func (b SentBatch) compareCopies(copies []StoredBatch) string {
 	switch mismatch := b.compareChecksum(total); {
 	case mismatch != "":
 		return fmt.Sprintf("%s; it is in shards %v", mismatch, shards)
-	case len(shards) > 1:
+	case len(shards) > 1 && b.Outcome != Produced:
 		return fmt.Sprintf("%s batch %#x is split over shards %v", b.Outcome, b.Number, shards)
 	default:
 		return ""

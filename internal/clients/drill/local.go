@@ -56,12 +56,16 @@ func RunLocal(ctx context.Context, clusterOptions localcluster.Options, options 
 }
 
 func runPhases(ctx context.Context, target *Target, options Options) ([]*Report, error) {
+	phases := []Phase{Seed, Load}
+	if options.Source == SourceKafka {
+		phases, options.SeedParts = []Phase{loadFromKafka}, 0
+	}
 	if err := SetUp(ctx, target, options); err != nil {
 		return nil, err
 	}
 	var reports []*Report
 	var records []*Record
-	for _, phase := range []Phase{Seed, Load} {
+	for _, phase := range phases {
 		record, report, err := phase(ctx, target, options)
 		if report != nil {
 			records, reports = append(records, record), append(reports, report)

@@ -56,7 +56,7 @@ const (
 var MinorityFaults = []Fault{KillLeader, FreezeLeader, KillReplica, FreezeReplica, KillCoordinator, FreezeCoordinator, SlowLeader, KillZone, FreezeZone}
 
 // Faults lists every Fault.
-var Faults = slices.Concat(MinorityFaults, []Fault{KillQuorum, FreezeQuorum, SlowShard, AbsentHolder})
+var Faults = slices.Concat(MinorityFaults, []Fault{KillQuorum, FreezeQuorum, SlowShard, AbsentHolder, CutBroker, FreezeBroker})
 
 // Options sizes a drill. Part counts, row counts and rates are for each shard. Durations are nanoseconds in JSON.
 type Options struct {
@@ -66,6 +66,10 @@ type Options struct {
 	// and the queries, and samples the coordinators.
 	FirstShard int `json:"first_shard"`
 	LastShard  int `json:"last_shard"`
+
+	// Source is SourceHTTP, which empty means too, or SourceKafka.
+	Source string       `json:"source,omitempty"`
+	Kafka  KafkaOptions `json:"kafka"`
 
 	SeedParts    int `json:"seed_parts"`
 	SeedPartRows int `json:"seed_part_rows"`
@@ -124,6 +128,7 @@ type Options struct {
 func DefaultOptions() Options {
 	return Options{
 		Table: "events", Seed: 1, FirstShard: 1, LastShard: 1, Routing: RoutingBalanced,
+		Source: SourceHTTP, Kafka: KafkaOptions{Format: "JSONEachRow", IsCompressed: true, PartitionsPerShard: 8},
 		SeedParts: 2400, SeedPartRows: 100,
 		LiveRowsPerSecond: 10_000, LiveBatchRows: 1000, QueriesPerSecond: 2,
 		LagRows: 300_000, BacklogRows: 2_000_000, BacklogBatchRows: 10_000, Connections: 8, RetryFraction: 0.05, LateHours: 2160,
@@ -170,7 +175,7 @@ func (o Options) validate(shardCount int, controlsProcesses bool) error {
 	case !slices.Contains([]Routing{RoutingBalanced, RoutingSticky, RoutingShard}, o.Routing):
 		return fmt.Errorf("routing %q is not balanced, sticky or shard", o.Routing)
 	}
-	return nil
+	return o.validateSource(controlsProcesses)
 }
 
 func (o Options) getTable() string { return workload.Database + "." + o.Table }

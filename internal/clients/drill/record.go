@@ -11,10 +11,11 @@ type Outcome string
 
 // The outcomes.
 const (
-	Saved   Outcome = "saved"   // Acknowledged: must be present exactly once.
-	Refused Outcome = "refused" // Every attempt was refused: must be absent.
-	Unknown Outcome = "unknown" // Must be present exactly once, or absent.
-	Dropped Outcome = "dropped" // Saved, and then its partition was dropped: must be absent.
+	Saved    Outcome = "saved"    // Acknowledged: must be present exactly once.
+	Produced Outcome = "produced" // Committed in Kafka: each row must be present exactly once, in any shard.
+	Refused  Outcome = "refused"  // Every attempt was refused: must be absent.
+	Unknown  Outcome = "unknown"  // Must be present exactly once, or absent.
+	Dropped  Outcome = "dropped"  // Saved, and then its partition was dropped: must be absent.
 )
 
 // AnyShard is the RecordedBatch.Shard of an insert that names no shard.

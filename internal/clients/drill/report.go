@@ -26,6 +26,7 @@ type Report struct {
 	Shards    []ShardResult `json:"shards"`
 	// Coordinators is set by the generator of shard 1.
 	Coordinators CoordinatorResult `json:"coordinators"`
+	Kafka        *KafkaResult      `json:"kafka,omitempty"`
 	// InsertErrors counts the failed insert attempts by the name of the error code.
 	InsertErrors map[string]int `json:"insert_errors"`
 	Series       []Sample       `json:"series"`
@@ -150,6 +151,7 @@ func MergeReports(reports ...*Report) *Report {
 		result.Verified.BatchCount += report.Verified.BatchCount
 		result.Verified.RowCount += report.Verified.RowCount
 		result.Coordinators = cmp.Or(result.Coordinators, report.Coordinators)
+		result.Kafka = cmp.Or(result.Kafka, report.Kafka)
 		for name, count := range report.InsertErrors {
 			result.InsertErrors[name] += count
 		}

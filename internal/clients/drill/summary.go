@@ -44,6 +44,9 @@ func (r *Report) WriteSummary(w io.Writer) error {
 		}
 		text.WriteString("The targets apply to the reference drill (--reference).\n\n")
 	}
+	if r.Kafka != nil {
+		text.WriteString(r.Kafka.formatSummary())
+	}
 	if rates := r.Figures.FaultRates; rates.FaultSeconds > 0 {
 		fmt.Fprintf(&text, "Rows per second in %d s of the fault: %.0f", rates.FaultSeconds, rates.FaultRowsPerSecond)
 		if rates.HealthyRowsPerSecond > 0 {

@@ -139,7 +139,7 @@ func (v *verifier) computeChecksums(isSelected func(RecordedBatch) bool) []SentB
 			for index := worker; index < len(batches); index += workerCount {
 				batch := batches[index]
 				sent[index] = SentBatch{Number: batch.Number, Outcome: batch.Outcome}
-				if batch.Outcome == Saved || batch.Outcome == Unknown {
+				if batch.Outcome == Saved || batch.Outcome == Produced || batch.Outcome == Unknown {
 					sent[index].Checksum = workload.ComputeChecksum(generator.Generate(batch.Batch))
 				}
 			}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -58,6 +59,20 @@ func (c *Cluster) newProcess(binary, subcommand, name string) *Process {
 		Command:       []string{binary, subcommand, "--config", c.ConfigPath, "--name", name, "--data-dir", dataDirectory},
 		onExit:        c.options.OnExit,
 	}
+}
+
+// NewServerProcess returns another process of the executable, which is ready once it listens at address. The caller starts and kills it.
+func (c *Cluster) NewServerProcess(name, address string, arguments ...string) *Process {
+	process := c.newProcess(c.Nodes[0].Command[0], "", name)
+	process.Command, process.cpus = append(process.Command[:1], arguments...), c.SpareCPUs
+	process.checkReady = func(ctx context.Context) error {
+		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err == nil {
+			connection.Close()
+		}
+		return err
+	}
+	return process
 }
 
 // assignCores sets GOMAXPROCS, so that many processes on one machine do not each size their thread pools
@@ -216,7 +231,7 @@ func (p *Process) Restart(ctx context.Context) error {
 
 // Pause freezes the process with SIGSTOP. On Linux it waits until all threads have stopped, because the signal is asynchronous.
 func (p *Process) Pause() error {
-	if err := p.sendSignal(syscall.SIGSTOP); err != nil {
+	if err := p.SendSignal(syscall.SIGSTOP); err != nil {
 		return err
 	}
 	for deadline := time.Now().Add(terminateTimeout); isStopPending(p.current.Load().process.Pid); time.Sleep(time.Millisecond) {
@@ -228,9 +243,10 @@ func (p *Process) Pause() error {
 }
 
 // Resume continues a paused process.
-func (p *Process) Resume() error { return p.sendSignal(syscall.SIGCONT) }
+func (p *Process) Resume() error { return p.SendSignal(syscall.SIGCONT) }
 
-func (p *Process) sendSignal(signal syscall.Signal) error {
+// SendSignal fails if the process is not running.
+func (p *Process) SendSignal(signal syscall.Signal) error {
 	if !p.IsRunning() {
 		return fmt.Errorf("send signal %d to %s: the process is not running", signal, p.Name)
 	}

@@ -21,6 +21,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/catalog"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
+	"lodestone.example/lodestone.git/internal/statements/kafka"
 	"lodestone.example/lodestone.git/internal/statements/query"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/projection"
@@ -56,6 +57,7 @@ type Engine struct {
 	executor     *query.Executor
 	systemTables map[string]*query.VirtualTable
 	processes    processList
+	kafka        *kafka.Service
 	// backupStatements maps each running backupStatement of this node to the function that checks it.
 	backupStatements sync.Map
 }
@@ -70,6 +72,7 @@ func New(config Config) *Engine {
 		Tables: tableResolver{e}, OpenSnapshot: config.Host.OpenSnapshot, MemoryLimitBytes: config.QueryMemoryLimitBytes,
 		Disk: config.QueryDisk, Projections: config.Projections, RunFragment: e.runFragment, FormatVersion: config.Host.GetFormatVersion,
 	})
+	e.kafka = kafka.New(kafka.Config{Services: e.getViewServices(), Node: e.node, IsLeader: config.Host.IsLeader, Logger: config.Logger})
 	killMethod.Handle(config.PeerServer, e.handleKill)
 	maintainMethod.Handle(config.PeerServer, e.handleMaintenance)
 	checkBackupStatementMethod.Handle(config.PeerServer, e.handleCheckBackupStatement)

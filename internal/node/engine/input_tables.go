@@ -13,8 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/statements/view"
 )
 
-// GetViewServices returns what the views of input tables need.
-func (e *Engine) GetViewServices() view.Services {
+func (e *Engine) getViewServices() view.Services {
 	return view.Services{Catalog: e.config.Catalog, Ingest: e.config.Ingest, Memory: e.GetQueryMemory()}
 }
 
@@ -25,7 +24,7 @@ func (x *execution) findInput(ctx context.Context, name sql.TableName) (*view.In
 		if err != nil || !table.Definition.IsInput() {
 			return nil, err
 		}
-		return x.GetViewServices().NewInput(state, table.Definition.UUID), nil
+		return x.getViewServices().NewInput(state, table.Definition.UUID), nil
 	})
 }
 

@@ -34,6 +34,7 @@ func (e *Engine) defineSystemTables() map[string]*query.VirtualTable {
 		"detached_parts":     e.defineDetachedParts(),
 		"disks":              e.defineDisks(),
 		"functions":          defineFunctions(),
+		"kafka_consumers":    e.defineKafkaConsumers(),
 		"merges":             e.defineMerges(),
 		"parts":              e.defineParts(),
 		"processes":          e.defineProcesses(),

@@ -211,6 +211,9 @@ func (i *Insert) Attach(admission *Admission) error {
 // ReserveDecoded is Admission.ReserveDecoded of the attached admission.
 func (i *Insert) ReserveDecoded(sizeBytes int) error { return i.admission.ReserveDecoded(sizeBytes) }
 
+// ReleaseCPU lets the goroutine of an attached insert wait before it calls Commit.
+func (i *Insert) ReleaseCPU() { i.admission.releaseCPU() }
+
 // RetainInput declares that the decoder keeps all of its input in memory until the last batch.
 func (i *Insert) RetainInput() { i.isInputRetained = true }
 

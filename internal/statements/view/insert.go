@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,17 +66,21 @@ func (i *Input) BeginViewInsert(ctx context.Context, view *schema.Table, transfo
 	return i.Ingest.Begin(ctx, i.state.FindTableByUUID(view.View.TargetUUID).Definition, options)
 }
 
-// BeginInsert starts an insert into a Null table. Each view writes one insert, whose token derives from that of options and
-// the name of the view, and never from its values. Nothing is written before all views have processed all rows.
+// BeginInsert starts an insert into a Null table. Each view writes one insert, with the offsets of options, or with a token
+// that derives from that of options and the name of the view, and never from its values. Nothing is written before all views have processed all rows.
 func (i *Input) BeginInsert(ctx context.Context, options ingest.Options) (*ingest.Insert, error) {
 	definition := i.Table.Definition
 	if definition.Engine != schema.NullEngine {
 		return nil, errcode.New(errcode.NotImplemented, "an INSERT into the Kafka table %s is not supported; send messages to its topic", ddl.GetName(definition))
 	}
-	if options.Stream != (schema.StreamRange{}) { // Each view would consume the offsets separately.
-		return nil, errcode.New(errcode.NotImplemented, "insert_stream is not supported for the Null table %s; insert into a stored table", ddl.GetName(definition))
+	isStream := options.Stream != schema.StreamRange{}
+	if isStream && len(i.Views) != 1 {
+		err := errcode.New(errcode.NotImplemented, "insert_stream needs exactly one view of the Null table %s, whose target keeps the offsets, but it has %d",
+			ddl.GetName(definition), len(i.Views))
+		_, confirmError := i.confirmCurrent(ctx, err)
+		return nil, cmp.Or(confirmError, err)
 	}
-	sink := &viewSink{ctx: ctx, input: i, hasIdentity: options.Token != "" || options.FallbackToken != ""}
+	sink := &viewSink{ctx: ctx, input: i, isStream: isStream, mustBeEmpty: options.MustBeEmpty, hasIdentity: options.Token != "" || options.FallbackToken != ""}
 	for _, view := range i.Views {
 		if err := sink.addView(view, options); err != nil {
 			sink.Abort()
@@ -100,8 +105,10 @@ type viewSink struct {
 	ctx         context.Context
 	input       *Input
 	hasIdentity bool // A retry is recognized.
-	writers     []viewWriter
-	hasRows     bool
+	// isStream says that the only writer commits offsets, also without rows.
+	isStream, mustBeEmpty bool
+	writers               []viewWriter
+	hasRows               bool
 }
 
 type viewWriter struct {
@@ -131,7 +138,9 @@ func (s *viewSink) addView(view *schema.Table, options ingest.Options) error {
 }
 
 func (s *viewSink) Append(block *column.Block) error {
-	s.hasRows = true
+	if s.hasRows = true; s.mustBeEmpty {
+		return errcode.New(errcode.BadArguments, "insert_stream_is_empty is 1, but the batch has rows")
+	}
 	columns := s.input.Table.Definition.Columns
 	for _, w := range s.writers {
 		input := &column.Block{RowCount: block.RowCount, Vectors: column.MapSlice(w.transform.InputFields, func(field column.Field) column.Vector {
@@ -145,6 +154,9 @@ func (s *viewSink) Append(block *column.Block) error {
 }
 
 func (s *viewSink) Commit(ctx context.Context) (ingest.Result, error) {
+	if s.isStream {
+		return s.writers[0].insert.Commit(ctx)
+	}
 	results := make([]ingest.Result, len(s.writers))
 	errs := wait.RunAll(len(s.writers)+1, len(s.writers), func(index int) (err error) {
 		results[index], err = s.writers[index].insert.Commit(ctx)

@@ -29,6 +29,7 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/statements/catalog"
+	"lodestone.example/lodestone.git/internal/statements/kafka"
 )
 
 // The paths that the commands call.
@@ -60,6 +61,7 @@ type Config struct {
 	GetCurrentTopology func() *topology.Topology
 	// CheckCoordinators reports on the coordination service, within a few seconds.
 	CheckCoordinators func(context.Context) []coordinator.MemberStatus
+	ListKafkaStatuses func() []kafka.Status
 	Logger            *slog.Logger
 }
 

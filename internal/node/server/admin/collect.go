@@ -17,6 +17,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/statements/kafka"
 	"lodestone.example/lodestone.git/internal/statements/restore"
 )
 
@@ -41,6 +42,7 @@ type nodeReport struct {
 	DiskTotalBytes uint64
 	Groups         []shard.GroupStatus
 	Restores       []shard.RestoreReport
+	Kafka          []kafka.Status
 	DuplicateNodes []string // Those of its shard that run as more than one process.
 	AbandonedFiles []string // The result of Host.ListAbandonedFiles.
 	StampError     string   // The result of Host.CheckStamps.
@@ -144,6 +146,7 @@ func (h *Handler) buildNodeReport(ctx context.Context) *nodeReport {
 		ShardCount:     len(h.config.Topology.Shards),
 		Groups:         h.config.Host.GetStatus(ctx, shard.StatusRequest{}),
 		Restores:       keepNewestRestores(h.config.Host.ListRestores()),
+		Kafka:          h.config.ListKafkaStatuses(),
 		DuplicateNodes: h.config.Host.ListDuplicateNodes(),
 		FormatVersion:  h.config.Host.GetFormatVersion(), MaxFormatVersion: clusterformat.Current,
 	}

@@ -73,6 +73,7 @@ func evaluateCluster(observed observation) *ClusterStatus {
 		tableNames[table.uuid] = table.name
 		e.evaluateTable(table)
 	}
+	e.evaluateKafka()
 	for _, report := range keepNewestRestores(restores) {
 		name := cmp.Or(tableNames[report.Group.Table], report.Group.Table)
 		e.status.Restores = append(e.status.Restores, GroupRestore{Table: name, Shard: report.Group.Shard, Report: &report})

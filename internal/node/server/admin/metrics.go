@@ -79,6 +79,7 @@ func (c groupCollector) Collect(metrics chan<- prometheus.Metric) {
 		}
 	}
 	report := c.handler.buildNodeReport(context.Background())
+	collectKafkaMetrics(report.Kafka, metrics)
 	sendGauge(buildDescription, 1, version.GetBuild(), c.handler.config.NodeName)
 	node, _ := c.handler.config.Topology.FindNode(c.handler.config.NodeName)
 	sendGauge(shardDescription, float64(node.Shard))

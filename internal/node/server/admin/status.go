@@ -47,6 +47,7 @@ type ClusterStatus struct {
 	Coordinators []coordinator.MemberStatus `json:"coordinators"`
 	Zones        []ZoneStatus               `json:"zones,omitempty"`
 	Tables       []TableStatus              `json:"tables"`
+	Kafka        []KafkaStatus              `json:"kafka,omitempty"`
 	Shards       []ShardStatus              `json:"shards"`
 	Restores     []GroupRestore             `json:"restores"` // The most recent, newest first.
 	// FormatVersion is the lowest cluster format version of the nodes that have answered.

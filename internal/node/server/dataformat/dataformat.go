@@ -56,33 +56,10 @@ func AppendBlock(insert *ingest.Insert, fields []column.Field, block *column.Blo
 	return insert.ExplainInputError(err)
 }
 
-// dateOrders maps the values of date_time_input_format that select an order.
-var dateOrders = map[string]textvalue.DateOrder{
-	"best_effort_us":        textvalue.DateOrderMonthFirst,
-	"best_effort_day_first": textvalue.DateOrderDayFirst,
-}
-
-var headerDetections = map[string]format.HeaderDetection{
-	"auto": format.DetectEvidentHeader, "0": format.DetectNoHeader, "1": format.DetectExactHeader,
-}
-
 func makeReaderOptions(insert *ingest.Insert, s *settings.Settings) format.ReaderOptions {
-	options := format.ReaderOptions{
-		Fields:               insert.Fields(),
-		Reserve:              insert.ReserveDecoded,
-		SkipUnknownFields:    s.InputFormatSkipUnknownFields,
-		IsMaterialized:       insert.IsMaterialized,
-		DefersRangeCheck:     insert.DefersRangeCheck,
-		DefersTextRangeCheck: insert.DefersTextRangeCheck,
-		SkipFirstCSVLines:    s.InputFormatCSVSkipFirstLines,
-		SkipFirstTSVLines:    s.InputFormatTSVSkipFirstLines,
-		DateOrder:            dateOrders[s.DateTimeInputFormat],
-		CSVHeaderDetection:   headerDetections[s.InputFormatCSVDetectHeader],
-		TSVHeaderDetection:   headerDetections[s.InputFormatTSVDetectHeader],
-		SkipNestedObjects:    !s.InputFormatImportNestedJSON,
-		RejectNulls:          !s.InputFormatNullAsDefault,
-		CSVDelimiter:         s.FormatCSVDelimiter[0],
-	}
+	options := ingest.MakeReaderOptions(s)
+	options.Fields, options.Reserve, options.IsMaterialized = insert.Fields(), insert.ReserveDecoded, insert.IsMaterialized
+	options.DefersRangeCheck, options.DefersTextRangeCheck = insert.DefersRangeCheck, insert.DefersTextRangeCheck
 	insert.ConfigureReader(&options)
 	return options
 }

@@ -29,9 +29,6 @@ func newInputTableError(table *schema.Table) error {
 // createInputTable takes the table after AS, or nil.
 func (p *planner) createInputTable(name sql.TableName, statement *sql.CreateTable, source *schema.Table) error {
 	engine := statement.Engine.Name
-	if engine == schema.KafkaEngine {
-		return errcode.New(errcode.NotImplemented, "the table engine Kafka is not supported")
-	}
 	if err := p.FormatVersion.Get().Require(clusterformat.Version4, "ENGINE = "+engine); err != nil {
 		return err
 	}

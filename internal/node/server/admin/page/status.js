@@ -108,6 +108,11 @@ function renderTables({ tables, restores }) {
   getElement("restores-section").hidden = restores.length === 0;
 }
 
+function renderKafka(views) {
+  getElement("kafka").replaceChildren(...views.map((view) => createRow([view.view, view.states], [formatQuantity(view.lag, "message"), view.time_to_current])));
+  getElement("kafka-section").hidden = views.length === 0;
+}
+
 function renderBanner(state, title, summary) {
   getElement("banner").dataset.state = state;
   getElement("health").textContent = title;
@@ -125,6 +130,7 @@ function renderStatus(status, previous) {
   renderProblems([...status.problems, ...(status.notices ?? []).map((notice) => ({ ...notice, health: "", location: notice.table || "cluster" }))]);
   renderShards(status.shards, rates);
   renderTables(status);
+  renderKafka(status.kafka ?? []);
 }
 
 async function pollStatus(previous) {

@@ -1,0 +1,266 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/zeebo/xxh3"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+	"lodestone.example/lodestone.git/internal/statements/ingest"
+	"lodestone.example/lodestone.git/internal/statements/view"
+)
+
+const (
+	// A fetch asks for firstFetchBytes, and for up to maximumFetchBytes while the partition lags.
+	firstFetchBytes   = 1 << 20
+	maximumFetchBytes = 16 << 20
+	// maximumBatchValueBytes is the size after decompression that a fetch aims at.
+	maximumBatchValueBytes = 32 << 20
+	// The delay after an error grows with the time for which the partition has failed.
+	minimumRetryDelay = 50 * time.Millisecond
+	maximumRetryDelay = 3 * time.Second
+)
+
+// pauseError is an error that needs an operator.
+type pauseError struct {
+	cause, action string
+}
+
+func (e *pauseError) Error() string { return e.cause }
+
+// partitionReader reads one gap of a partition from one leader. After any error it ends, and its successor asks the shard again.
+// It decodes one batch while the one before is being committed.
+type partitionReader struct {
+	*consumer
+	partition partitionMetadata
+	// gap is the offsets that remain to be read, with the tag of the batch before them.
+	gap         schema.StreamRange
+	savedOffset atomic.Uint64
+	hasEnded    atomic.Bool
+	cancel      context.CancelFunc
+
+	transform *view.Transform
+	// fetchBytes is the size of the next fetch, and expectedBytes what it is likely to return.
+	fetchBytes, expectedBytes int
+	// suspects has a message that could not be stored. A batch ends before it, and then halves it.
+	suspects      schema.OffsetRange
+	pendingCommit chan error // Nil if no commit is in progress.
+}
+
+func (r *partitionReader) run(ctx context.Context) {
+	key := r.partition.partitionKey
+	r.fetchBytes, r.expectedBytes = firstFetchBytes, firstFetchBytes
+	if wasPaused := r.progress.beginPartition(key, r.gap, r.input.Table.IsStopped); wasPaused {
+		r.suspects = schema.OffsetRange{From: r.gap.From, To: r.gap.From + 1}
+	}
+	err := r.readGap(ctx)
+	if commitError := r.waitForCommit(); commitError != nil {
+		err = commitError
+	}
+	if err != nil && ctx.Err() == nil {
+		failureDuration := r.progress.recordOutcome(key, err)
+		wait.Sleep(ctx, min(minimumRetryDelay+failureDuration/2, maximumRetryDelay))
+	}
+}
+
+func (r *partitionReader) readGap(ctx context.Context) (err error) {
+	if r.input.Table.IsStopped {
+		_, _, err := r.readLogBounds(ctx)
+		if err == nil {
+			r.progress.recordOutcome(r.partition.partitionKey, nil)
+			wait.Sleep(ctx, refreshInterval)
+		}
+		return err
+	}
+	if err := r.checkTruncation(ctx); err != nil {
+		return err
+	}
+	if r.transform, err = view.NewTransform(ctx, r.view, r.input.Table.Definition, r.input.Memory); err != nil {
+		return err
+	}
+	defer r.transform.Release()
+	for !r.gap.IsEmpty() {
+		isCurrent, err := r.readBatch(ctx)
+		if errors.Is(err, kerr.OffsetOutOfRange) {
+			return r.explainMissingOffset(ctx)
+		}
+		if err == nil && isCurrent {
+			if err = r.waitForCommit(); err == nil {
+				wait.Sleep(ctx, r.getFlushDelay())
+				err = ctx.Err()
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getFlushDelay makes the current partitions of a node fetch together, so that their inserts are combined. Nodes differ in phase.
+func (r *partitionReader) getFlushDelay() time.Duration {
+	interval := r.settings.FlushInterval
+	return interval - time.Duration((uint64(time.Now().UnixNano())+xxh3.HashString(r.node.Name)>>1)%uint64(interval))
+}
+
+func (r *partitionReader) selectOffsets() schema.OffsetRange {
+	offsets := r.gap.OffsetRange
+	if offsets.From < r.suspects.From {
+		offsets.To = r.suspects.From
+	} else if offsets.From < r.suspects.To {
+		offsets.To = offsets.From + (r.suspects.To-offsets.From+1)/2
+	}
+	return offsets.Intersect(r.gap.OffsetRange)
+}
+
+// readBatch fetches messages and starts their commit. It reports whether they reach the end of the partition.
+func (r *partitionReader) readBatch(ctx context.Context) (isCurrent bool, err error) {
+	admission, err := r.input.Ingest.Admit(ctx, ingest.AdmissionRequest{SizeBytes: int64(r.expectedBytes)})
+	if err != nil {
+		return false, err
+	}
+	fetched, err := r.brokers.fetchRange(ctx, r.partition, r.selectOffsets(), r.fetchBytes, r.settings.MaxMessageCount)
+	if err != nil || fetched.IsEmpty() {
+		admission.Release()
+		if err == nil {
+			r.expectedBytes = 1
+			if err = r.waitForCommit(); err == nil {
+				r.progress.recordBatch(r.partition.partitionKey, fetched, batchCounts{})
+			}
+		}
+		return true, err
+	}
+	r.progress.recordEndOffset(r.partition.partitionKey, fetched.endOffset)
+	insert, counts, err := r.buildInsert(ctx, fetched, admission)
+	if bad, isBad := errors.AsType[*badMessageError](err); isBad {
+		return false, r.isolateBadMessage(bad)
+	}
+	if damaged, isDamaged := errors.AsType[*damagedBatchError](err); isDamaged {
+		return false, r.isolateDamagedBatch(damaged)
+	}
+	if err != nil {
+		return false, err
+	}
+	if err := r.waitForCommit(); err != nil {
+		insert.Abort()
+		return false, err
+	}
+	r.advance(fetched, counts)
+	fetched.batches, r.pendingCommit = nil, make(chan error, 1)
+	go func(result chan<- error) {
+		saved, err := insert.Commit(ctx)
+		if err == nil {
+			counts.rowCount = saved.RowCount
+			r.savedOffset.Store(fetched.To)
+			r.progress.recordBatch(r.partition.partitionKey, fetched, counts)
+		}
+		result <- err
+	}(r.pendingCommit)
+	return fetched.To >= fetched.endOffset, nil
+}
+
+// advance sizes the next fetch by the part of this one that was used.
+func (r *partitionReader) advance(fetched *fetchedRange, counts batchCounts) {
+	r.gap.From, r.gap.Tag = fetched.To, fetched.tag
+	growth := min(4, float64(r.settings.MaxMessageCount)/float64(max(counts.messageCount, 1)), maximumBatchValueBytes/float64(max(counts.sizeBytes, 1)))
+	r.fetchBytes = min(max(int(growth*float64(fetched.wireBytes)), firstFetchBytes), maximumFetchBytes)
+	if r.expectedBytes = max(fetched.wireBytes, counts.sizeBytes/4); fetched.To < fetched.endOffset {
+		r.expectedBytes = max(r.expectedBytes, r.fetchBytes)
+	}
+}
+
+func (r *partitionReader) waitForCommit() error {
+	if r.pendingCommit == nil {
+		return nil
+	}
+	err := <-r.pendingCommit
+	r.pendingCommit = nil
+	return err
+}
+
+// isolateBadMessage shortens the next batch, so that the messages before the bad one are stored. It pauses once that is the first.
+func (r *partitionReader) isolateBadMessage(bad *badMessageError) error {
+	if r.suspects = bad.suspects; r.suspects.To > r.gap.From+1 {
+		return nil
+	}
+	alternative := "Change the view or the target so that it is accepted"
+	if bad.isUnparsable {
+		alternative = "Create the Kafka table again with other columns, or with kafka_handle_error_mode = 'stream' to keep bad messages"
+	}
+	return &pauseError{
+		cause:  fmt.Sprintf("the message at offset %d is bad: %v", r.gap.From, bad.cause),
+		action: fmt.Sprintf("%s. To give it up, run %s.", alternative, r.formatSkip(bad.suspects.To)),
+	}
+}
+
+// isolateDamagedBatch is isolateBadMessage for a batch of a producer.
+func (r *partitionReader) isolateDamagedBatch(damaged *damagedBatchError) error {
+	if damaged.offset > r.gap.From {
+		r.suspects = schema.OffsetRange{From: damaged.offset, To: damaged.endOffset}
+		return nil
+	}
+	return &pauseError{cause: damaged.Error(), action: fmt.Sprintf("To give it up, run %s.", r.formatSkip(min(damaged.endOffset, r.gap.To)))}
+}
+
+func (r *partitionReader) formatSkip(offset uint64) string {
+	command := sql.AlterCommand{Kind: sql.SkipStream, Stream: r.gap.Name, Target: offset}
+	return fmt.Sprintf("`ALTER TABLE %s %s`", ddl.GetName(r.target.Definition), command.FormatStreamCommand())
+}
+
+func (r *partitionReader) readLogBounds(ctx context.Context) (start, end uint64, err error) {
+	partitions := []partitionMetadata{r.partition}
+	starts, startError := r.brokers.listOffsets(ctx, partitions, earliestOffset)
+	ends, endError := r.brokers.listOffsets(ctx, partitions, latestOffset)
+	if err := errors.Join(startError, endError); err != nil {
+		return 0, 0, err
+	}
+	r.progress.recordEndOffset(r.partition.partitionKey, uint64(ends[0]))
+	return uint64(starts[0]), uint64(ends[0]), nil
+}
+
+func (r *partitionReader) explainMissingOffset(ctx context.Context) error {
+	switch start, end, err := r.readLogBounds(ctx); {
+	case err != nil:
+		return err
+	case r.gap.From < start:
+		start = min(start, r.gap.To)
+		return &pauseError{
+			cause:  fmt.Sprintf("Kafka has deleted the offsets %d to %d before they were stored", r.gap.From, start-1),
+			action: fmt.Sprintf("To give them up, run %s.", r.formatSkip(start)),
+		}
+	case r.gap.From > end:
+		return r.newTruncationError(end)
+	}
+	return kerr.OffsetOutOfRange // The log has changed since the fetch.
+}
+
+// checkTruncation compares the leader epoch of the last stored offset with the log of the present leader. Each fetch names the
+// epoch of that leader, so no later truncation goes unchecked.
+func (r *partitionReader) checkTruncation(ctx context.Context) error {
+	storedEpoch := convertTagToEpoch(r.gap.Tag)
+	if r.gap.Tag == 0 || storedEpoch == r.partition.leaderEpoch {
+		return nil
+	}
+	endOffset, isKnown, err := r.brokers.findEpochEnd(ctx, r.partition, storedEpoch)
+	if err != nil || !isKnown || endOffset >= r.gap.From {
+		return err
+	}
+	_, _, _ = r.readLogBounds(ctx) // Only for the lag.
+	return r.newTruncationError(endOffset)
+}
+
+func (r *partitionReader) newTruncationError(endOffset uint64) error {
+	return &pauseError{
+		cause: fmt.Sprintf("Kafka has truncated its log: the stored offsets %d to %d are gone, and other messages can take them", endOffset, r.gap.From-1),
+		action: fmt.Sprintf("Produce those other messages again, or insert them. Then run %s, which continues once the log has that offset.",
+			r.formatSkip(r.gap.From)),
+	}
+}
