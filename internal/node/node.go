@@ -29,6 +29,7 @@ import (
 	"lodestone.example/lodestone.git/internal/node/server/admin"
 	"lodestone.example/lodestone.git/internal/node/server/httpapi"
 	"lodestone.example/lodestone.git/internal/node/server/native"
+	"lodestone.example/lodestone.git/internal/node/server/relay"
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
@@ -241,7 +242,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 		return nil
 	}
 	shards.SetTableFinder(findTable)
-	inserts, err := ingest.New(ingest.Config{NodeName: n.Name, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards, Streams: shards,
+	inserts, err := ingest.New(ingest.Config{NodeName: n.Name, Shard: n.own.Shard, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards, Streams: shards,
 		FormatVersion: n.host.GetFormatVersion, FindTable: findTable, Catalog: tables, MayHaveOlderInserts: n.host.MayHaveOlderInserts(), ApplyDiskReserve: n.host.ApplyDiskReserve,
 		SpillDirectory: filepath.Join(n.DataDirectory, "tmp", "ingest"), MemoryBytes: budget.ingestBytes})
 	if err != nil {
@@ -271,11 +272,12 @@ func (n *node) assembleServices(budget memoryBudget) error {
 		CheckCoordinators: func(ctx context.Context) []coordinator.MemberStatus {
 			return monitor.ListMembers(ctx, cluster, etcd)
 		}})
+	relays := relay.New(relay.Config{Topology: nodes, PeerClient: n.peerClient, PeerServer: n.peerServer, Engine: statements, Ingest: inserts})
 	n.servers = map[int]clientServer{
-		n.own.HTTPPort: httpapi.New(httpapi.Config{NodeName: n.Name, Engine: statements, Ingest: inserts,
+		n.own.HTTPPort: httpapi.New(httpapi.Config{NodeName: n.Name, Engine: statements, Ingest: inserts, Relay: relays,
 			Authenticator: n.authenticator, Admin: n.admin, Logger: n.Logger,
 			HeaderMemoryBytes: budget.runtimeBytes / 64, SessionMemoryBytes: budget.runtimeBytes / 128}),
-		n.own.NativePort: native.New(native.Config{NodeName: n.Name, Engine: statements, Ingest: inserts,
+		n.own.NativePort: native.New(native.Config{NodeName: n.Name, Engine: statements, Ingest: inserts, Relay: relays,
 			Authenticator: n.authenticator, Logger: n.Logger}),
 	}
 	return nil

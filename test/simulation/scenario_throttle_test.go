@@ -12,6 +12,7 @@ import (
 
 var throttleScenarios = []scenario{
 	{name: "merges-are-behind", adjustLimits: useSmallPartLimit, run: runMergesAreBehind},
+	{name: "backfill-waits-before-live-inserts", adjustLimits: usePartLimitOfFifty, run: runBackfillWaitsBeforeLiveInserts},
 	{name: "table-has-too-many-parts", adjustLimits: useSmallTableLimit, run: runTableHasTooManyParts},
 	{name: "equal-insert-beside-full-partition", adjustLimits: useSmallPartLimit, run: runEqualInsertBesideFullPartition},
 	{name: "only-renewed-ticket-lasts", run: runOnlyRenewedTicketLasts},
@@ -19,11 +20,15 @@ var throttleScenarios = []scenario{
 
 // reserveNewBlock reserves a block ID that no insert has.
 func (s *script) reserveNewBlock(partition string, isThrottled bool) replication.Reply {
-	return s.call(&replication.Request{Reserve: &reservation.Request{
+	return s.call(s.makeReservation(partition, isThrottled))
+}
+
+func (s *script) makeReservation(partition string, isThrottled bool) *replication.Request {
+	return &replication.Request{Reserve: &reservation.Request{
 		TableVersion: s.nodes[s.clients.leader].machine.Manifest().Version,
 		Blocks:       []manifest.Block{{ID: schema.BlockID{0xff, 0xff, 0xff, 0xff}, BlockIdentity: manifest.BlockIdentity{PartitionCount: 1}}},
 		Partitions:   []string{partition}, IsThrottled: isThrottled,
-	}})
+	}}
 }
 
 // The leader delays and then refuses reservations, so that nothing is staged for a refused insert.
@@ -49,6 +54,32 @@ func runMergesAreBehind(s *script, r1, r2, r3 *node) {
 		s.fail("a reservation at MaxPartsInPartition got %+v", reply)
 	} else if actual := r1.machine.DescribePartLimit(); actual != reply.Message {
 		s.fail("the status has the refusal %q, expected %q", actual, reply.Message)
+	}
+}
+
+func usePartLimitOfFifty(limits *replication.Limits) {
+	limits.MaxPartsInPartition, limits.MergePolicy.AgeScale = 50, time.Second
+}
+
+// The partition has the most parts with which a live insert does not wait.
+func runBackfillWaitsBeforeLiveInserts(s *script, r1, r2, r3 *node) {
+	s.holdSteps(mergeStep, r1)
+	for range 10 {
+		s.saveNew("3")
+	}
+	s.waitForSync(r2, r3)
+	s.waitFor("a merge is pending", r1.machine.Inventory().HasMerges)
+	backfill := s.makeReservation("3", true)
+	backfill.Reserve.IsBackfill = true
+	if first, second := s.call(backfill), s.call(backfill); first.Outcome != replication.Done || first.Delay != 0 || second.Code != errcode.TooManyParts || second.Delay <= 0 {
+		s.fail("replies %+v and %+v, expected a ticket, and a time after which to ask again", first, second)
+	}
+	if reply := s.reserveNewBlock("3", true); reply.Outcome != replication.Done || reply.Delay != 0 {
+		s.fail("a live insert got %+v", reply)
+	}
+	s.runFor(2 * time.Second)
+	if reply := s.call(backfill); reply.Outcome != replication.Done || reply.Delay < time.Second {
+		s.fail("the repeated reservation got %+v, expected a ticket with a delay", reply)
 	}
 }
 

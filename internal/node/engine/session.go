@@ -7,6 +7,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/settings"
+	"lodestone.example/lodestone.git/internal/statements/ingest"
 )
 
 // Session is the state of one client connection or HTTP request. One goroutine uses it at a time.
@@ -17,6 +18,8 @@ type Session struct {
 	Parameters map[string]string // The values of {name:Type}.
 	// QueryID, QueryText and ClientAddress describe the current statement in system.processes.
 	QueryID, QueryText, ClientAddress string
+	// Origin is set for an insert that another node has received and relayed.
+	Origin *ingest.Origin
 	// OnStart, if not nil, is called before the WriteHeader of a query. stale says whether the result can lack
 	// acknowledged inserts.
 	OnStart func(stale bool)

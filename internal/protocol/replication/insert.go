@@ -30,6 +30,7 @@ func (g *Group) describeShard() reservation.Shard {
 func (g *Group) getPartLimit() reservation.PartLimit {
 	return reservation.PartLimit{
 		MaxPartCount: g.config.Limits.MaxPartsInPartition, CountMergeDebt: g.CountMergeDebt,
+		HasPendingMerge: func(partition string) bool { return len(g.inventory.GetMerges(partition)) > 0 },
 		CountParts: func(partition string) (int, bool) {
 			return g.inventory.CountMergeable(g.manifest, partition), g.areMergesStopped(partition)
 		},
@@ -45,7 +46,7 @@ func (g *Group) CountMergeDebt() int {
 }
 
 func convertRefusal(refusal *reservation.Refusal) Reply {
-	reply := Reply{Outcome: Refused, Code: refusal.Code, Message: refusal.Message, IsTransient: refusal.IsTransient}
+	reply := Reply{Outcome: Refused, Code: refusal.Code, Message: refusal.Message, IsTransient: refusal.IsTransient, Delay: refusal.RetryDelay}
 	if refusal.IsOutdated {
 		reply.Outcome = Outdated
 	}

@@ -103,7 +103,7 @@ type Reply struct {
 	ReservedIndex uint64 `cbor:"41,keyasint,omitempty"`
 	// SalvageLookupTicket answers a Reserve with the ticket of the leader's last SalvageLookup, or its epoch and sequence 0.
 	SalvageLookupTicket manifest.Ticket `cbor:"67,keyasint,omitzero"`
-	// Delay is the time for which the writer of a Reserve waits before it builds its parts.
+	// Delay is the time for which the writer of a Reserve waits before it builds its parts, or after a refusal before it asks again.
 	Delay time.Duration `cbor:"30,keyasint,omitempty"`
 	// NeedsRegistryCheck accompanies the refusal of a Read that one follower has confirmed. Position is valid if a
 	// later read of the registry passes registry.Guard.ConfirmsPosition.

@@ -24,6 +24,8 @@ type Request struct {
 	// IsThrottled asks for a Grant.Delay while the merges of one of Partitions are behind.
 	IsThrottled bool `cbor:"5,keyasint,omitzero"`
 	Role        Role `cbor:"6,keyasint,omitzero"`
+	// IsBackfill makes a throttled request wait from a lower part count, and behind other backfills only.
+	IsBackfill bool `cbor:"7,keyasint,omitzero"`
 }
 
 // VersionPassed is the code that refuses an insert which was planned before the table's FenceVersion, or, with

@@ -13,7 +13,10 @@ const (
 	// grows with the part count, so the inserts settle at the rate of the merges for any number of writers.
 	throttleDivisor     = 5
 	maxThrottleInterval = 4 * time.Second // At the part limit.
-	// maxThrottleDelay is the Grant.Delay above which a reservation is refused.
+	// A backfill has a sequence of its own, which slows down from backfillPercent of the limit, and reaches maxThrottleInterval where
+	// the other begins. Live inserts therefore wait only if they outrun the merges by themselves.
+	backfillPercent = 6
+	// maxThrottleDelay is the Grant.Delay above which the writer has to ask again, so that its delay follows a recent part count.
 	maxThrottleDelay = 3 * time.Second
 )
 
@@ -22,7 +25,8 @@ type PartLimit struct {
 	MaxPartCount int
 	CountParts   func(partition string) (partCount int, areMergesStopped bool)
 	// CountMergeDebt returns the part count of one partition whose merges are as far behind as those of the whole table.
-	CountMergeDebt func() int
+	CountMergeDebt  func() int
+	HasPendingMerge func(partition string) bool
 }
 
 // CheckMergeDebt refuses every insert into a table that is at its part limit.
@@ -53,6 +57,21 @@ func (l PartLimit) CheckPartCount(partition string) (interval time.Duration, ref
 	return maxThrottleInterval * time.Duration(partCount-unthrottledCount) / time.Duration(limit-unthrottledCount), nil
 }
 
+// getBackfillInterval returns the time that a batch of a backfill into partition reserves. It rises with the square of the excess,
+// because the part count falls in steps of up to a hundred, and a steep start would stop and start the backfill at each.
+func (l PartLimit) getBackfillInterval(partition string) time.Duration {
+	partCount, areMergesStopped := l.CountParts(partition)
+	if !l.HasPendingMerge(partition) { // Waiting would not lower its part count.
+		partCount = 0
+	}
+	startCount := l.MaxPartCount * backfillPercent / 100
+	excess := float64(max(partCount, l.CountMergeDebt())-startCount) / float64(max(l.MaxPartCount/throttleDivisor-startCount, 1))
+	if excess <= 0 || areMergesStopped {
+		return 0
+	}
+	return time.Duration(float64(maxThrottleInterval) * min(excess*excess, 1))
+}
+
 // admitParts returns how long the writer of request has to wait before it builds its parts.
 func (t *Tickets) admitParts(shard Shard, request *Request) (delay time.Duration, refusal *Refusal) {
 	var longestInterval time.Duration
@@ -62,6 +81,9 @@ func (t *Tickets) admitParts(shard Shard, request *Request) (delay time.Duration
 		if refusal != nil {
 			return 0, refusal
 		}
+		if request.IsBackfill {
+			interval = max(interval, shard.getBackfillInterval(partition))
+		}
 		if interval > longestInterval {
 			longestInterval, slowestPartition = interval, partition
 		}
@@ -69,10 +91,15 @@ func (t *Tickets) admitParts(shard Shard, request *Request) (delay time.Duration
 	if longestInterval == 0 || !request.IsThrottled {
 		return 0, nil
 	}
-	if delay = max(t.throttledUntil-shard.Elapsed, 0); delay > maxThrottleDelay {
-		return 0, refuse(errcode.TooManyParts, "partition %s has more than %d parts, and earlier inserts wait for more than %v: merges are behind the inserts",
-			slowestPartition, shard.MaxPartCount/throttleDivisor, maxThrottleDelay)
+	throttledUntil := &t.throttledUntil
+	if request.IsBackfill {
+		throttledUntil = &t.backfillThrottledUntil
 	}
-	t.throttledUntil = shard.Elapsed + delay + longestInterval
+	if delay = max(*throttledUntil-shard.Elapsed, 0); delay > maxThrottleDelay {
+		refusal = refuse(errcode.TooManyParts, "earlier inserts into partition %s wait for more than %v: merges are behind the inserts", slowestPartition, maxThrottleDelay)
+		refusal.RetryDelay = delay - maxThrottleDelay/2
+		return 0, refusal
+	}
+	*throttledUntil = shard.Elapsed + delay + longestInterval
 	return delay, nil
 }

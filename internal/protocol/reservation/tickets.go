@@ -42,8 +42,9 @@ type Shard struct {
 type Refusal struct {
 	Code        errcode.Code
 	Message     string
-	IsTransient bool // It is expected to end within moments.
-	IsOutdated  bool // A new attempt from the beginning can succeed at once.
+	IsTransient bool          // It is expected to end within moments.
+	IsOutdated  bool          // A new attempt from the beginning can succeed at once.
+	RetryDelay  time.Duration // If not 0, a new attempt after about this time can succeed.
 }
 
 func refuse(code errcode.Code, format string, arguments ...any) *Refusal {
@@ -59,11 +60,11 @@ type Tickets struct {
 	// sourceEndOffsets holds the last manifest.Block.SourceEndOffset of each stream.
 	sourceEndOffsets map[string]uint64
 
-	lastSequence   uint64
-	abandonedBelow uint64 // A ticket below it may have left staged files.
-	loggedFloor    uint64
-	expiredAt      time.Duration
-	throttledUntil time.Duration // When the next throttled insert may start.
+	lastSequence                           uint64
+	abandonedBelow                         uint64 // A ticket below it may have left staged files.
+	loggedFloor                            uint64
+	expiredAt                              time.Duration
+	throttledUntil, backfillThrottledUntil time.Duration // When the next throttled insert may start.
 	// salvageLookupSequence is that of the last SalvageLookup, or 0.
 	salvageLookupSequence uint64
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -22,6 +23,9 @@ const (
 	MaxBlockCount = 2000
 	MaxPartCount  = 2000
 )
+
+// minThrottledSaveTime covers the longest delay of a grant, and the write that follows it.
+const minThrottledSaveTime = 6 * time.Second
 
 // VersionPassed is the error code for an insert that was planned before the table's FenceVersion, or, with
 // InsertRequest.IsVersionExact, before its version.
@@ -57,6 +61,8 @@ type InsertRequest struct {
 	PartitionIDs []string
 	// IsThrottled makes the insert wait while the merges of one of PartitionIDs are behind.
 	IsThrottled bool
+	// IsBackfill makes it wait sooner, and also for a third replica that is behind.
+	IsBackfill bool
 	// Build returns one part for each partition of the selected rows. It is called again after a failover
 	// or a race. release, which can be nil, runs when the parts are no longer read, possibly after Insert returns.
 	Build func(ctx context.Context, selections []Selection) (parts []Part, release func(), err error)
@@ -137,6 +143,9 @@ func (i *insertRun) run(ctx context.Context) error {
 		if err == nil && reply.Outcome == replication.Done {
 			return nil
 		}
+		if err == nil && waitForMerges(ctx, reply) {
+			continue
+		}
 		if deadline.IsZero() {
 			deadline = time.Now().Add(writeRetryWindow)
 		}
@@ -157,10 +166,20 @@ func (i *insertRun) run(ctx context.Context) error {
 	}
 }
 
+// waitForMerges reports whether a reservation that the leader has postponed should be tried again, after its delay.
+func waitForMerges(ctx context.Context, reply replication.Reply) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	if reply.Delay <= 0 || !hasDeadline {
+		return false
+	}
+	delay := reply.Delay/2 + rand.N(reply.Delay)
+	return time.Until(deadline) > delay+minThrottledSaveTime && wait.Sleep(ctx, delay)
+}
+
 // attempt reserves the block IDs, builds and stages the rows that are not saved yet, and commits.
 func (i *insertRun) attempt(ctx context.Context) (replication.Reply, error) {
 	reserve := i.decisions.Reserve()
-	reserve.Role = i.Role
+	reserve.Role, reserve.IsBackfill = i.Role, i.IsBackfill
 	reserve.Partitions, reserve.IsThrottled = slices.Compact(slices.Sorted(slices.Values(i.PartitionIDs))), i.IsThrottled
 	grant := i.submit(ctx, i.group, replication.Request{Reserve: reserve})
 	if grant.Outcome != replication.Done {
@@ -195,7 +214,7 @@ func (i *insertRun) buildAndStage(ctx context.Context, grant replication.Reply) 
 		request.Parts, request.BlockIDs = append(request.Parts, newPart), append(request.BlockIDs, i.Blocks[part.Blocks[0]].ID)
 		staged = append(staged, insertion.Part{NewPart: newPart, Blocks: part.Blocks})
 	}
-	attempt := &stagedAttempt{request: request}
+	attempt := &stagedAttempt{request: request, isBackfill: i.IsBackfill}
 	i.staged = append(i.staged, attempt)
 	if err := i.stage(ctx, i.Shard, attempt, parts, release); err != nil {
 		for _, node := range i.topology.GetReplicas(i.Shard) {

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/peer/peertest"
@@ -46,5 +48,29 @@ func TestWriterWaitsForDelayAndRenewsTicket(t *testing.T) {
 	})
 	if !errors.Is(outcomes[0].Err, errRenewed) {
 		t.Errorf("the build ended with %v, expected a renewal of its ticket", outcomes[0].Err)
+	}
+}
+
+func TestPostponedWriterAsksAgainWhileItHasTime(t *testing.T) {
+	t.Parallel()
+	network := peertest.Start(t, 1)
+	var reserveCount atomic.Int32
+	for _, server := range network.Servers {
+		shard.SubmitMethod.Handle(server, func(_ context.Context, call *shard.SubmitRequest) (*replication.Reply, error) {
+			if call.Request.Reserve == nil {
+				return &replication.Reply{Epoch: 1}, nil
+			}
+			reply := &replication.Reply{Epoch: 1, Outcome: replication.Refused, Code: errcode.TooManyParts, Delay: time.Millisecond}
+			if reserveCount.Add(1) == 3 {
+				reply.Delay = time.Hour
+			}
+			return reply, nil
+		})
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	outcomes := shard.NewClient(network.Topology, network.Clients["s1r1"]).Insert(ctx, shard.InsertRequest{Table: shardtest.Table, Shard: 1, Blocks: []shard.Block{{}}})
+	if !errcode.Is(outcomes[0].Err, errcode.TooManyParts) || reserveCount.Load() != 3 {
+		t.Errorf("error %v after %d reservations, expected a refusal after 3", outcomes[0].Err, reserveCount.Load())
 	}
 }

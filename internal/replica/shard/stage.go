@@ -23,7 +23,7 @@ const (
 	minBytesPerSecond      = 5 << 20
 	timePerFile            = 5 * time.Millisecond
 
-	// An insert that is durable on two replicas waits up to backpressureDelay for the third, if that one
+	// A backfill that is durable on two replicas waits up to backpressureDelay for the third, if that one
 	// is making progress and is more than backpressureBytes behind. Otherwise a replica that is slightly
 	// slower than the others would never be in sync under full load.
 	backpressureBytes = 4 << 20
@@ -56,8 +56,9 @@ type stageResult struct {
 
 // stagedAttempt is the staging of one ticket.
 type stagedAttempt struct {
-	request   *StageRequest
-	transfers [topology.ReplicaCount]sync.WaitGroup
+	request    *StageRequest
+	isBackfill bool
+	transfers  [topology.ReplicaCount]sync.WaitGroup
 }
 
 // stage sends parts to all replicas of shard, and returns when two have made them durable.
@@ -108,13 +109,13 @@ func (c *Client) stage(ctx context.Context, shard int, attempt *stagedAttempt, p
 	}
 	if len(failures) == 0 {
 		lastReplica := slices.Index(hasAnswered[:], false)
-		c.trackPendingTransfer(c.getPendingTransfers(nodes[lastReplica].Name), sizeBytes, results, time.AfterFunc(pendingTransferTimeout+transferTime, cancel))
+		c.trackPendingTransfer(c.getPendingTransfers(nodes[lastReplica].Name), sizeBytes, attempt.isBackfill, results, time.AfterFunc(pendingTransferTimeout+transferTime, cancel))
 	}
 	return nil
 }
 
 // trackPendingTransfer accounts for the third transfer until it ends, and applies the backpressure.
-func (c *Client) trackPendingTransfer(state *pendingTransfers, sizeBytes int64, results <-chan stageResult, timeout *time.Timer) {
+func (c *Client) trackPendingTransfer(state *pendingTransfers, sizeBytes int64, isBackfill bool, results <-chan stageResult, timeout *time.Timer) {
 	isBehind := state.pendingBytes.Add(sizeBytes)-sizeBytes > backpressureBytes
 	done := make(chan struct{})
 	go func() {
@@ -123,7 +124,7 @@ func (c *Client) trackPendingTransfer(state *pendingTransfers, sizeBytes int64, 
 		state.pendingBytes.Add(-sizeBytes)
 		close(done)
 	}()
-	if isBehind && time.Since(time.Unix(0, state.succeededAt.Load())) < backpressureDelay {
+	if isBackfill && isBehind && time.Since(time.Unix(0, state.succeededAt.Load())) < backpressureDelay {
 		select {
 		case <-done:
 		case <-time.After(backpressureDelay):

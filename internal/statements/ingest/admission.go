@@ -1,7 +1,9 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"sync"
 	"time"
@@ -13,6 +15,8 @@ import (
 const (
 	// admissionTimeout bounds the wait for memory. The wait counts against insertTimeout.
 	admissionTimeout = 10 * time.Second
+	// minAdmissionTimeout applies to a second wait of the same insert.
+	minAdmissionTimeout = time.Second
 
 	// An insert first reserves an estimate of its decoded size. The estimate expires, so that a client
 	// that sends slowly is charged only for what it has sent.
@@ -32,9 +36,11 @@ const (
 
 // AdmissionRequest describes an insert whose data has not been read yet.
 type AdmissionRequest struct {
-	Connection *Connection // Optional.
-	SizeBytes  int64       // As sent. Not positive if unknown.
-	Priority   int
+	Connection  *Connection // Optional.
+	Insert      *Insert     // Nil if the statement is not known yet. It overrides Priority.
+	SizeBytes   int64       // As sent. Not positive if unknown.
+	Priority    int
+	AllowsRelay bool // The caller calls Insert.ShouldRelay.
 }
 
 // Admission is the share of the node's memory and CPU that one insert holds. One goroutine uses it at a time.
@@ -47,6 +53,10 @@ type Admission struct {
 	waitTime   time.Duration // For admission.
 	deadline   time.Time
 	priority   int
+	sizeBytes  int64 // The expected size of the input, as sent.
+	isBusy     bool  // The connection.
+	// suitsRelay says that the size and the flow of the insert are worth a relay. isRelayed says that its input is kept for one.
+	suitsRelay, isRelayed bool
 
 	finishInFlow func()            // Nil after Release.
 	worker       *scheduler.Worker // Nil until acquireCPU needs it for the current lane and priority.
@@ -67,55 +77,124 @@ type Admission struct {
 	estimateBytes int64
 	usedBytes     int64
 	reservedBytes int64
-	memory        *limiter // Holds reservedBytes. It is lane.memory, or that of the bulk lane for a slow upload.
+	memory        *limiter // Holds reservedBytes. It belongs to lane, or is that of the bulk lane for a slow upload.
+	shard         int      // The key of reservedBytes in memory.
 }
 
 // Admit waits until the node has memory for another insert, or fails with TooManySimultaneousQueries.
 // The caller must call Release.
 func (s *Service) Admit(ctx context.Context, request AdmissionRequest) (*Admission, error) {
-	now := time.Now()
-	connection := request.Connection
-	if connection == nil {
-		connection = &Connection{}
+	a := s.classifyInsert(ctx, request)
+	shard, memory, estimateBytes := 0, &a.lane.memory, a.estimateDecodedBytes()
+	if insert := request.Insert; insert != nil {
+		shard, a.isRelayed = insert.getShareKey(insert.getKnownShard()), a.suitsRelay && insert.canRelay()
 	}
-	sizeBytes := request.SizeBytes
-	if sizeBytes <= 0 {
-		sizeBytes = connection.lastSizeBytes
-	}
-	if sizeBytes <= 0 {
-		sizeBytes = unknownSizeBytes
-	}
-	a := &Admission{ctx: ctx, service: s, connection: connection, startTime: now, priority: request.Priority, lane: &s.liveLane}
-	var volumeBytes int64
-	if volumeBytes, a.finishInFlow = s.flows.beginInsert(connection.startInsert(now), sizeBytes); volumeBytes > s.maxLiveVolumeBytes || a.priority > 0 {
-		a.lane = &s.bulkLane
-	}
-	sizeBytes = min(sizeBytes, s.spillBytes/expansionFactor)
-	a.deadline = now.Add(min(time.Duration(sizeBytes)*deadlineDelayPerByte, maxSizeDeadlineDelay) + getPriorityDelay(a.priority))
-	a.estimateBytes = readerOverheadBytes + sizeBytes*expansionFactor
-	a.memory = &a.lane.memory
+	switch {
+	case a.isRelayed:
+		memory, estimateBytes = &a.lane.relayMemory, readerOverheadBytes+a.sizeBytes
 	// Slow uploads can hold the memory of the bulk lane for minutes, and a busy connection's small insert must not wait for them.
-	if sizeBytes <= unknownSizeBytes && a.priority == 0 && !a.memory.hasCapacityFor(a.estimateBytes) && !s.isLiveLaneBusy() {
-		a.memory = &s.liveLane.memory
+	case a.sizeBytes <= unknownSizeBytes && a.priority == 0 && !memory.hasCapacityFor(shard, estimateBytes) && !s.isLiveLaneBusy():
+		memory = &s.liveLane.memory
 	}
-
-	waitContext, cancel := context.WithTimeout(ctx, admissionTimeout)
-	defer cancel()
-	if err := a.memory.acquire(waitContext, a.deadline, a.estimateBytes); err != nil {
+	if err := a.waitForMemory(memory, shard, estimateBytes); err != nil {
 		a.finishInFlow()
-		if ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
-		return nil, refuseForOverload("other inserts held the %d MiB of insert memory for %v", a.memory.capacity>>20, admissionTimeout)
+		return nil, err
 	}
-	a.reservedBytes, a.usedBytes = a.estimateBytes, readerOverheadBytes
-	a.waitTime = time.Since(now)
-	a.estimateTimer = time.AfterFunc(estimateLifetime, a.handleSlowUpload)
 	return a, nil
 }
 
+// classifyInsert returns an admission with a lane and a deadline, and without memory.
+func (s *Service) classifyInsert(ctx context.Context, request AdmissionRequest) *Admission {
+	now, connection, flows := time.Now(), cmp.Or(request.Connection, &Connection{}), &s.flows
+	a := &Admission{
+		ctx: ctx, service: s, connection: connection, startTime: now, priority: request.Priority, lane: &s.liveLane, memory: &s.liveLane.memory,
+		sizeBytes: cmp.Or(max(request.SizeBytes, 0), connection.lastSizeBytes, unknownSizeBytes), isBusy: connection.startInsert(now),
+	}
+	if insert := request.Insert; insert != nil {
+		if a.priority = insert.options.Priority; insert.options.Origin != nil {
+			flows, a.isBusy, a.waitTime = &s.relayedFlows, insert.options.Origin.IsBusy, insert.options.Origin.WaitTime
+		}
+	}
+	var volumeBytes int64
+	if volumeBytes, a.finishInFlow = flows.beginInsert(a.isBusy, a.sizeBytes); volumeBytes > s.maxLiveVolumeBytes || a.priority > 0 {
+		a.lane = &s.bulkLane
+	}
+	a.suitsRelay = request.AllowsRelay && volumeBytes > minRelayedVolumeBytes && MinRelayedBytes <= a.sizeBytes && a.sizeBytes < MaxRelayedBytes
+	a.sizeBytes = min(a.sizeBytes, s.spillBytes/expansionFactor)
+	a.deadline = now.Add(min(time.Duration(a.sizeBytes)*deadlineDelayPerByte, maxSizeDeadlineDelay) + getPriorityDelay(a.priority))
+	return a
+}
+
+func (a *Admission) estimateDecodedBytes() int64 {
+	return readerOverheadBytes + a.sizeBytes*expansionFactor
+}
+
+// waitForMemory replaces the reservation with estimateBytes of memory. It must not hold any of that while it waits.
+func (a *Admission) waitForMemory(memory *limiter, shard int, estimateBytes int64) error {
+	if shard != 0 { // It must fit beside the share of a shard that has stopped.
+		estimateBytes = min(estimateBytes, memory.capacity/4)
+	}
+	startTime := time.Now()
+	waitContext, cancel := context.WithTimeout(a.ctx, max(admissionTimeout-a.waitTime, minAdmissionTimeout))
+	defer cancel()
+	if err := memory.acquire(waitContext, shard, a.deadline, estimateBytes); err != nil {
+		if a.ctx.Err() != nil {
+			return a.ctx.Err()
+		}
+		return refuseForOverload("other inserts%s held the %d MiB of insert memory for %v", describeShare(shard), memory.capacity>>20, admissionTimeout)
+	}
+	a.waitTime += time.Since(startTime)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.memory.add(a.shard, -a.reservedBytes)
+	a.memory, a.shard = memory, shard
+	a.reservedBytes, a.estimateBytes, a.usedBytes = estimateBytes, estimateBytes, readerOverheadBytes
+	if a.estimateTimer == nil {
+		a.estimateTimer = time.AfterFunc(estimateLifetime, a.handleSlowUpload)
+	} else {
+		a.estimateTimer.Reset(estimateLifetime)
+	}
+	return nil
+}
+
+func describeShare(shard int) string {
+	if shard == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" into shard %d, or into all,", shard)
+}
+
+// leaveRelay waits for the memory to decode an input that no replica has taken.
+func (a *Admission) leaveRelay() error {
+	a.estimateTimer.Stop()
+	a.isRelayed, a.suitsRelay = false, false
+	a.DiscardPending()
+	a.mutex.Lock()
+	if a.memory == &a.lane.memory { // A slow upload.
+		a.estimateBytes, a.usedBytes = 0, 0
+		a.adjustReservation()
+	}
+	a.mutex.Unlock()
+	return a.waitForMemory(&a.lane.memory, a.shard, a.estimateDecodedBytes())
+}
+
+// assignShard charges the memory to a shard that was unknown at admission. The insert cannot wait without holding that
+// memory, so it is refused if the shard has stopped and holds its share already.
+func (a *Admission) assignShard(shard int) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.shard == shard {
+		return nil
+	}
+	if a.memory.isStalledAboveShare(shard) {
+		return refuseForOverload("shard %d has saved no insert for %v, and earlier ones hold its share of the insert memory", shard, stallTime)
+	}
+	a.moveReservation(a.memory, shard)
+	return nil
+}
+
 func (s *Service) isLiveLaneBusy() bool {
-	return s.liveLane.memory.add(0) > s.liveLane.memory.capacity/busyLaneDivisor
+	return s.liveLane.memory.getUsed() > s.liveLane.memory.capacity/busyLaneDivisor
 }
 
 func getPriorityDelay(priority int) time.Duration {
@@ -185,16 +264,14 @@ func (a *Admission) Release() {
 	a.adjustReservation()
 }
 
-// recordOutcome updates the metrics and the connection's history. After a failure the client backs off, and that pause
+// recordOutcome updates the history of the connection and the shard. After a failure the client backs off, and that pause
 // must not make a backfill look idle.
 func (a *Admission) recordOutcome(result outcome) {
-	now, laneName := time.Now(), "live"
-	if a.lane.isBulk {
-		laneName = "bulk"
-	}
-	insertDuration.WithLabelValues(laneName, result.String()).Observe(now.Sub(a.startTime).Seconds())
 	if result.err == nil {
-		a.connection.lastEnd, a.connection.lastSizeBytes = now, a.receivedBytes
+		a.connection.lastEnd, a.connection.lastSizeBytes = time.Now(), a.receivedBytes
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.memory.recordProgress(a.shard)
 	}
 }
 
@@ -217,15 +294,15 @@ func (a *Admission) moveToBulkLane() {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.moveReservationToBulkLane()
+	a.moveReservation(&a.service.bulkLane.memory, a.shard)
 }
 
-// moveReservationToBulkLane requires the mutex.
-func (a *Admission) moveReservationToBulkLane() {
-	if bulkMemory := &a.service.bulkLane.memory; a.memory != bulkMemory {
-		a.memory.add(-a.reservedBytes)
-		a.memory = bulkMemory
-		a.memory.add(a.reservedBytes)
+// moveReservation requires the mutex.
+func (a *Admission) moveReservation(memory *limiter, shard int) {
+	if a.memory != memory || a.shard != shard {
+		memory.add(shard, a.reservedBytes)
+		a.memory.add(a.shard, -a.reservedBytes)
+		a.memory, a.shard = memory, shard
 	}
 }
 
@@ -235,8 +312,8 @@ func (a *Admission) handleSlowUpload() {
 	a.dropEstimate()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if bulkMemory := &a.service.bulkLane.memory; bulkMemory.add(0)+a.reservedBytes <= bulkMemory.capacity*3/2 {
-		a.moveReservationToBulkLane()
+	if bulkMemory := &a.service.bulkLane.memory; bulkMemory.getUsed()+a.reservedBytes <= bulkMemory.capacity*3/2 {
+		a.moveReservation(bulkMemory, a.shard)
 	}
 }
 
@@ -250,7 +327,10 @@ func (a *Admission) getBufferCharge() int64 {
 func (a *Admission) updateMemory() error {
 	inputBytes := max(a.pendingBytes, a.expandedBytes)
 	usedBytes := readerOverheadBytes + a.getBufferCharge() + inputBytes + max(inputBytes, a.decodedBytes)
-	if usedBytes > readerOverheadBytes+maxLiveInsertBytes*expansionFactor {
+	if a.isRelayed {
+		usedBytes = readerOverheadBytes + a.receivedBytes + a.expandedBytes + a.decodedBytes
+	}
+	if usedBytes > readerOverheadBytes+maxLiveInsertBytes*expansionFactor || a.isRelayed && usedBytes > a.lane.relayMemory.capacity {
 		a.moveToBulkLane()
 	}
 	usedBytes += a.windowBytes
@@ -290,7 +370,7 @@ func (a *Admission) dropEstimate() {
 func (a *Admission) adjustReservation() int64 {
 	changeBytes := max(a.estimateBytes, a.usedBytes) - a.reservedBytes
 	a.reservedBytes += changeBytes
-	return a.memory.add(changeBytes)
+	return a.memory.add(a.shard, changeBytes)
 }
 
 // acquireCPU takes a CPU slot. If the insert has one, it lets more urgent work run first.

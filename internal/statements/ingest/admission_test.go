@@ -27,7 +27,7 @@ func newAdmissionService(memoryBytes int64) *Service {
 func TestLimiterServesEarliestDeadlineFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, now, order := &limiter{capacity: 2}, time.Now(), make(chan int, 4)
-		require.NoError(t, l.acquire(t.Context(), now, 5)) // An idle limiter grants any amount.
+		require.NoError(t, l.acquire(t.Context(), 0, now, 5)) // An idle limiter grants any amount.
 		cancelled, cancel := context.WithCancel(t.Context())
 		for _, seconds := range []int{3, 0, 1, 2} {
 			ctx := t.Context()
@@ -35,16 +35,16 @@ func TestLimiterServesEarliestDeadlineFirst(t *testing.T) {
 				ctx = cancelled
 			}
 			go func() {
-				if l.acquire(ctx, now.Add(time.Duration(seconds)*time.Second), 2) == nil {
+				if l.acquire(ctx, 0, now.Add(time.Duration(seconds)*time.Second), 2) == nil {
 					order <- seconds
-					l.add(-2)
+					l.add(0, -2)
 				}
 			}()
 			synctest.Wait()
 		}
 		cancel()
 		synctest.Wait()
-		l.add(-5)
+		l.add(0, -5)
 		if actual := []int{<-order, <-order, <-order}; !slices.Equal(actual, []int{1, 2, 3}) {
 			t.Errorf("deadlines were served in the order %v", actual)
 		}
@@ -166,7 +166,7 @@ func TestManyNewConnectionsLeaveCapacityInLiveLane(t *testing.T) {
 	for range 60 {
 		admit(1 << 20)
 	}
-	if usedBytes, capacity := service.liveLane.memory.add(0), service.liveLane.memory.capacity; usedBytes > capacity/2 {
+	if usedBytes, capacity := service.liveLane.memory.getUsed(), service.liveLane.memory.capacity; usedBytes > capacity/2 {
 		t.Errorf("the flood holds %d bytes of the live lane, expected at most half of %d", usedBytes, capacity)
 	}
 	if admit(1 << 19).lane.isBulk {

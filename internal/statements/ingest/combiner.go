@@ -15,7 +15,7 @@ import (
 const (
 	// refillPercent is below 100 because a load balancer sends some clients to other nodes, and batches vary in size.
 	refillPercent = 75
-	// queueTimeout bounds the wait for the start of a batch.
+	// queueTimeout bounds the wait for the start of a batch while the queue saves none.
 	queueTimeout = 5 * time.Second
 	// minSaveTime is the remaining time below which an insert joins no batch, which would get its deadline.
 	minSaveTime = 2 * time.Second
@@ -30,9 +30,11 @@ type commitRequest struct {
 	lane       *lane
 	deadline   time.Time
 	priority   int
-	// isForwarded marks a forward, and the attempt that its sender makes beside it. The other of the two may have saved
+	// isForwarded marks a forward or a relayed insert, and the attempt that its sender makes beside it. The other of the two may have saved
 	// the rows. A later DROP PARTITION forgets the block ID, so the request must not follow any DDL.
 	isForwarded bool
+	// isThrottled is false for an insert that can be forwarded, because its sender would make a second attempt while it waits.
+	isThrottled bool
 
 	queueTime time.Time
 	done      chan struct{} // Closed when the outcome is set.
@@ -77,6 +79,7 @@ type queue struct {
 	requests     []*commitRequest
 	sizeBytes    int64
 	runningCount int
+	saveTime     time.Time   // When a batch last saved an insert.
 	timer        *time.Timer // Starts the next batch when it is due.
 	// Until refillDeadline, the queue expects the clients of the last batch to fill it to expectedBytes again.
 	expectedBytes  int64
@@ -101,7 +104,7 @@ type combiner struct {
 // context of request ends, because the batch reads the request's rows.
 func (c *combiner) submit(request *commitRequest) outcome {
 	key := queueKey{request.Table.UUID, request.Table.Version, request.Shard, request.lane, request.priority > 0}
-	maxWaitTime := min(queueTimeout, request.getRemainingTime()-minSaveTime)
+	maxWaitTime := request.getRemainingTime() - minSaveTime
 	if maxWaitTime <= 0 {
 		return outcome{err: refuseForOverload("less than %v of its timeout is left", minSaveTime)}
 	}
@@ -116,17 +119,24 @@ func (c *combiner) submit(request *commitRequest) outcome {
 	c.startBatches(key, q)
 	c.mutex.Unlock()
 
-	timeout := time.NewTimer(maxWaitTime)
+	timeout := time.NewTimer(min(queueTimeout, maxWaitTime))
 	defer timeout.Stop()
 	var err error
-	select {
-	case <-request.done:
-		return request.outcome
-	case <-request.ctx.Done():
-		err = request.ctx.Err()
-	case <-timeout.C:
-		err = refuseForOverload("earlier inserts into shard %d of %s.%s did not finish within %v",
-			request.Shard, request.Table.Database, request.Table.Name, maxWaitTime.Round(time.Millisecond))
+	for err == nil {
+		select {
+		case <-request.done:
+			return request.outcome
+		case <-request.ctx.Done():
+			err = request.ctx.Err()
+		case <-timeout.C:
+			c.mutex.Lock()
+			remainingTime := min(queueTimeout-time.Since(q.saveTime), maxWaitTime-time.Since(request.queueTime))
+			c.mutex.Unlock()
+			if timeout.Reset(remainingTime); remainingTime <= 0 {
+				err = refuseForOverload("earlier inserts into shard %d of %s.%s did not finish within %v",
+					request.Shard, request.Table.Database, request.Table.Name, time.Since(request.queueTime).Round(time.Millisecond))
+			}
+		}
 	}
 	c.mutex.Lock()
 	index := slices.Index(q.requests, request)
@@ -192,6 +202,9 @@ func (c *combiner) runBatch(key queueKey, q *queue, batch []*commitRequest) {
 	startTime := time.Now()
 	c.saveBatch(batch)
 	c.mutex.Lock()
+	if batch[0].err == nil {
+		q.saveTime = time.Now()
+	}
 	if key.lane.isBulk {
 		q.expectRefill(batch, min(time.Since(startTime), key.lane.maxQueueDelay))
 	}

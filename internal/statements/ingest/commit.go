@@ -29,8 +29,12 @@ func (i *Insert) Commit(ctx context.Context) (Result, error) {
 	if i.options.Sink != nil {
 		return i.commitSink(ctx)
 	}
+	if i.relayOutcome != nil {
+		return i.finishCommit(*i.relayOutcome)
+	}
 	if i.deferredError != nil {
-		return i.settleInputError(ctx)
+		result, err := i.settleInputError(ctx)
+		return result, i.ExplainRefusal(err)
 	}
 	if i.result.RowCount == 0 && i.input.Kind != identity.Stream {
 		return Result{}, nil
@@ -47,12 +51,18 @@ func (i *Insert) Commit(ctx context.Context) (Result, error) {
 	if errcode.Is(result.err, errcode.TimeoutExceeded) {
 		result.err = refuseForOverload("it was not saved within %v", timeout.Round(time.Second))
 	}
-	i.admission.recordOutcome(result)
+	return i.finishCommit(i.reconcileRelay(result))
+}
+
+func (i *Insert) finishCommit(result outcome) (Result, error) {
+	if i.admission.recordOutcome(result); i.options.Origin == nil {
+		insertDuration.WithLabelValues(i.admission.lane.getName(), result.String()).Observe(time.Since(i.admission.startTime).Seconds())
+	}
 	if result.err != nil {
 		return Result{}, result.err
 	}
 	i.result.Duplicate = result.isDuplicate
-	if !result.isDuplicate {
+	if !result.isDuplicate && i.options.Origin == nil {
 		insertedRows.Add(float64(i.result.RowCount))
 	}
 	return i.result, nil
@@ -106,7 +116,7 @@ func (i *Insert) followDefinition(ctx context.Context, attempt func() outcome) o
 	for {
 		i.admission.releaseCPU()
 		result := attempt()
-		if !errcode.Is(result.err, shard.VersionPassed) {
+		if !errcode.Is(result.err, shard.VersionPassed) || i.hasOtherAttempt() {
 			return result
 		}
 		if err := i.replan(ctx, result.err); err != nil {
@@ -117,6 +127,9 @@ func (i *Insert) followDefinition(ctx context.Context, attempt func() outcome) o
 
 func (i *Insert) writeRows(ctx context.Context, target insertid.Request) outcome {
 	request := i.makeCommitRequest(ctx, target)
+	if err := i.admission.assignShard(i.getShareKey(request.Shard)); err != nil {
+		return i.settleRefusal(request, outcome{err: err})
+	}
 	if i.spill != nil {
 		return i.settleRefusal(request, i.commitSpilled(request))
 	}
@@ -143,5 +156,6 @@ func (i *Insert) makeCommitRequest(ctx context.Context, request insertid.Request
 	return &commitRequest{
 		ctx: ctx, Request: request, partitions: i.partitions,
 		sizeBytes: i.admission.bufferedBytes, lane: i.admission.lane, deadline: i.admission.deadline, priority: i.options.Priority,
+		isForwarded: i.hasOtherAttempt(), isThrottled: i.spill != nil || i.admission.bufferedBytes > maxForwardedBytes,
 	}
 }

@@ -24,7 +24,7 @@ func (a *Admission) ReserveWindow(totalBytes int64) error {
 	waitContext, cancel := context.WithTimeout(a.ctx, admissionTimeout)
 	defer cancel()
 	acquiredBytes := min(estimateBytes, memory.capacity/2) // A large window does not wait for an idle lane.
-	if err := memory.acquire(waitContext, a.deadline, acquiredBytes); err != nil {
+	if err := memory.acquire(waitContext, a.shard, a.deadline, acquiredBytes); err != nil {
 		if a.ctx.Err() != nil {
 			return a.ctx.Err()
 		}

@@ -13,7 +13,7 @@ func TestWindowsWaitForMemoryWithoutDeadlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const capacityBytes, windowBytes = 32 << 20, 8 << 20
 		service := newAdmissionService(capacityBytes)
-		getUsedBytes := func() int64 { return service.liveLane.memory.add(0) + service.bulkLane.memory.add(0) }
+		getUsedBytes := func() int64 { return service.liveLane.memory.getUsed() + service.bulkLane.memory.getUsed() }
 		var group sync.WaitGroup
 		for range 100 {
 			admission, err := service.Admit(t.Context(), AdmissionRequest{SizeBytes: 1000})

@@ -193,7 +193,7 @@ func newFixture(t *testing.T, memoryBytes int64) *fixture {
 		})
 		require.NoError(t, err)
 		t.Cleanup(func() {
-			if usedBytes := service.liveLane.memory.add(0) + service.bulkLane.memory.add(0); usedBytes != 0 && nodeName != "s1r1" {
+			if usedBytes := service.liveLane.memory.getUsed() + service.bulkLane.memory.getUsed(); usedBytes != 0 && nodeName != "s1r1" {
 				t.Errorf("%s still reserves %d bytes", nodeName, usedBytes)
 			}
 			if files, _ := os.ReadDir(service.config.SpillDirectory); len(files) > 0 {

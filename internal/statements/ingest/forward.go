@@ -140,7 +140,7 @@ func (s *Service) isReachableLeader(ctx context.Context, group manifest.GroupID,
 // so it never starts a later generation, and the local attempt must arrive within the window.
 func (r *commitRequest) canForward() bool {
 	isWindowSafe := r.Window.Count == 0 && r.Window.Seconds > uint64(2*insertTimeout/time.Second)
-	return r.Generation == 0 && r.sizeBytes <= maxForwardedBytes && r.getRemainingTime() > minSaveTime && (r.Window == manifest.Window{} || isWindowSafe)
+	return !r.isForwarded && r.Generation == 0 && r.sizeBytes <= maxForwardedBytes && r.getRemainingTime() > minSaveTime && (r.Window == manifest.Window{} || isWindowSafe)
 }
 
 var (
@@ -211,7 +211,7 @@ func reconcileAttempts(forwarded forwardResult, local outcome) outcome {
 		return outcome{} // What the local attempt found can be the rows of the forward, so it is no proof of a duplicate.
 	}
 	return outcome{err: errcode.New(errcode.UnknownStatusOfInsert,
-		"the insert may have been saved; retry it with the same token or rows: forward to the leader: %w; second attempt: %w", forwarded.err, local.err)}
+		"the insert may have been saved; retry it with the same token or rows: attempt on another node: %w; second attempt: %w", forwarded.err, local.err)}
 }
 
 // encodeForward replaces the content of rows with the Native blocks of request.
@@ -268,8 +268,8 @@ func (s *Service) saveForward(ctx context.Context, forward *forwardRequest, rows
 	}
 	// Waiting for memory could deadlock with the inserts that this node forwards, so the sender keeps the work.
 	reservedBytes := 2 * request.sizeBytes
-	defer request.lane.memory.add(-reservedBytes)
-	if request.lane.memory.add(reservedBytes) > request.lane.memory.capacity*3/2 {
+	defer request.lane.memory.add(0, -reservedBytes)
+	if request.lane.memory.add(0, reservedBytes) > request.lane.memory.capacity*3/2 {
 		return &forwardResponse{IsDeclined: true}, nil
 	}
 	var err error

@@ -46,6 +46,8 @@ type Options struct {
 	SourceQuery string
 	// Sink, if not nil, takes the rows in place of a shard.
 	Sink Sink
+	// Origin is set if another node has received and relayed the insert.
+	Origin *Origin
 	// ResolveAgain resolves the statement's table name in a confirmed catalog, after cause has suggested that it has changed.
 	ResolveAgain func(ctx context.Context, cause error) (*schema.Table, error)
 }
@@ -82,6 +84,9 @@ type Insert struct {
 	// totalChargedBytes is the expanded size of all rows, including the spilled ones.
 	totalChargedBytes uint64
 
+	relayOutcome   *outcome // Nil unless a replica has answered a relay.
+	lostRelayError error    // See RecordLostRelay.
+
 	// evaluationRefusal is a lack of memory in EvaluateValue, which the reader reports as bad input.
 	evaluationRefusal error
 	isInputRetained   bool
@@ -98,11 +103,12 @@ func (s *Service) Begin(ctx context.Context, table *schema.Table, options Option
 	if err := s.checkStreamOptions(options); err != nil {
 		return nil, err
 	}
-	tableLayout, err := layout.GetForSession(table, options.User, s.config.NodeName)
+	insert := &Insert{ctx: ctx, service: s, table: table, options: options}
+	tableLayout, err := layout.GetForSession(table, options.User, insert.GetHostName())
 	if err != nil {
 		return nil, err
 	}
-	insert := &Insert{ctx: ctx, service: s, table: table, layout: tableLayout, options: options}
+	insert.layout = tableLayout
 	insert.input = insertid.Input{
 		Table: table, Kind: selectKind(table, options), Columns: options.Columns, Token: options.Token, FallbackToken: options.FallbackToken,
 		AllowsMaterialized: options.AllowsMaterialized, IsUnordered: options.IsUnordered,
@@ -141,7 +147,12 @@ func selectKind(table *schema.Table, options Options) identity.Kind {
 }
 
 // GetHostName returns the result of hostName() in the insert.
-func (i *Insert) GetHostName() string { return i.service.config.NodeName }
+func (i *Insert) GetHostName() string {
+	if origin := i.options.Origin; origin != nil {
+		return origin.NodeName
+	}
+	return i.service.config.NodeName
+}
 
 func (i *Insert) resolveColumns() error {
 	columns := i.table.Columns
@@ -201,7 +212,15 @@ func (i *Insert) ConfigureReader(options *format.ReaderOptions) {
 // that decoding counts against the node's limits. Otherwise the first Append waits for admission.
 func (i *Insert) Attach(admission *Admission) error {
 	i.admission, admission.isAttached = admission, true
+	if admission.isRelayed {
+		if err := admission.leaveRelay(); err != nil {
+			return err
+		}
+	}
 	admission.setPriority(i.options.Priority)
+	if err := admission.assignShard(i.getShareKey(i.getKnownShard())); err != nil {
+		return err
+	}
 	if i.input.GetDigestSeed != nil {
 		i.input.GetDigestSeed() // It can wait for another node, which must not occupy a CPU slot.
 	}
@@ -235,7 +254,7 @@ func (i *Insert) AppendAll(reader format.Reader) error {
 
 func (i *Insert) admitOnce(sizeBytes int) (err error) {
 	if i.admission == nil {
-		i.admission, err = i.service.Admit(i.ctx, AdmissionRequest{SizeBytes: int64(sizeBytes), Priority: i.options.Priority})
+		i.admission, err = i.service.Admit(i.ctx, AdmissionRequest{Insert: i, SizeBytes: int64(sizeBytes)})
 	}
 	return err
 }

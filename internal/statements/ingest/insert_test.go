@@ -183,7 +183,7 @@ func TestLargeInsertSpillsAndMerges(t *testing.T) {
 				Fields: []column.Field{{Name: "id", Type: column.UInt64}, {Name: "day", Type: column.UInt8}},
 				Block:  &column.Block{RowCount: len(batch), Vectors: []column.Vector{column.NewFixed(batch...), column.NewFixed(days...)}},
 			}))
-			if reservedBytes := f.follower.bulkLane.memory.add(0); reservedBytes > 1<<20 {
+			if reservedBytes := f.follower.bulkLane.memory.getUsed(); reservedBytes > 1<<20 {
 				t.Fatalf("the insert holds %d bytes after a batch", reservedBytes)
 			}
 		}

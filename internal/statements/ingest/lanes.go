@@ -30,11 +30,21 @@ const (
 type lane struct {
 	isBulk bool
 	memory limiter // Bytes. Above the capacity inserts wait or spill; above twice that they fail.
+	// relayMemory holds the input of the inserts that this node relays. They wait for the memory of another node, so they must hold
+	// none that its inserts wait for.
+	relayMemory limiter
 	// maxQueueDelay bounds the wait of an insert for an earlier batch of its queue.
 	maxQueueDelay time.Duration
 	maxBatchBytes int64
 	// bytesPerRunningBatch is the queue size that justifies one more concurrent batch.
 	bytesPerRunningBatch int64
+}
+
+func (l *lane) getName() string {
+	if l.isBulk {
+		return "bulk"
+	}
+	return "live"
 }
 
 // getClass returns the class of an insert with the setting priority.

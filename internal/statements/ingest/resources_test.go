@@ -129,8 +129,8 @@ func TestLackOfMemoryInsideValueIsRetryable(t *testing.T) {
 	otherBytes := 2*service.bulkLane.memory.capacity - 512<<10
 	insert, err := loadInput(t, service, "TSV", "")
 	require.NoError(t, err)
-	service.bulkLane.memory.add(otherBytes)
-	defer service.bulkLane.memory.add(-otherBytes)
+	service.bulkLane.memory.add(0, otherBytes)
+	defer service.bulkLane.memory.add(0, -otherBytes)
 	reader, err := format.NewReader("TSVWithNamesAndTypes", strings.NewReader("name\nArray(FixedString(2000000))\n['']\n"),
 		format.ReaderOptions{Fields: insert.Fields(), Reserve: insert.ReserveDecoded})
 	require.NoError(t, err)
@@ -225,8 +225,8 @@ func TestLackOfMemoryInsideExpressionIsRetryable(t *testing.T) {
 	service := newFixture(t, smallMemoryBytes).follower
 	insert, err := loadInput(t, service, "TSV", "")
 	require.NoError(t, err)
-	service.bulkLane.memory.add(2 * smallMemoryBytes)
-	defer service.bulkLane.memory.add(-2 * smallMemoryBytes)
+	service.bulkLane.memory.add(0, 2*smallMemoryBytes)
+	defer service.bulkLane.memory.add(0, -2*smallMemoryBytes)
 	reader, err := format.NewReader("Values", strings.NewReader("(arraySum(range(500000)))"), format.ReaderOptions{
 		Fields: insert.Fields()[:1], EvaluateExpression: func(text string, valueType *column.Type) (column.Vector, error) {
 			expression, err := sql.ParseExpression(text)

@@ -65,14 +65,12 @@ func (s *Service) saveBatch(requests []*commitRequest) {
 func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, build partBuilder) {
 	blocks := make([]shard.Block, len(requests))
 	var partitionIDs []string
-	isThrottled := false // An insert that can be forwarded does not wait, because its sender would then make a second attempt.
+	isThrottled := slices.ContainsFunc(requests, func(request *commitRequest) bool { return request.isThrottled })
 	for index, request := range requests {
 		blocks[index] = request.GetBlock()
 		for _, partition := range request.partitions {
 			partitionIDs = append(partitionIDs, partition.id)
-			isThrottled = isThrottled || partition.runs != nil
 		}
-		isThrottled = isThrottled || !request.isForwarded && request.sizeBytes > maxForwardedBytes
 	}
 	exclusions := make([]error, len(requests)) // Why an attempt left out the rows of a request.
 	mayBeWritten := make([]bool, len(requests))
@@ -80,6 +78,7 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 	hasForward := slices.ContainsFunc(requests, func(request *commitRequest) bool { return request.isVersionExact() })
 	outcomes := s.config.Shards.Insert(ctx, shard.InsertRequest{
 		Table: requests[0].Table, Shard: requests[0].Shard, Blocks: blocks, IsVersionExact: hasForward, PartitionIDs: partitionIDs, IsThrottled: isThrottled,
+		IsBackfill: requests[0].lane.isBulk,
 		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 			lastSelections = selections
 			return build(ctx, requests, slices.DeleteFunc(slices.Clone(selections), func(selection shard.Selection) bool {

@@ -131,8 +131,8 @@ func TestWaitsOfInsertShareOneDeadline(t *testing.T) {
 	}}
 	synctest.Test(t, func(t *testing.T) {
 		start, memory := time.Now(), &f.leader.liveLane.memory
-		memory.add(memory.capacity)
-		time.AfterFunc(admissionTimeout-time.Second, func() { memory.add(-memory.capacity) })
+		memory.add(0, memory.capacity)
+		time.AfterFunc(admissionTimeout-time.Second, func() { memory.add(0, -memory.capacity) })
 		_, err := insertText(t.Context(), f.leader, Options{}, "CSV", "1,1,a\n")
 		if elapsed := time.Since(start).Round(time.Second); elapsed != insertTimeout || !errcode.IsRetryable(err) {
 			t.Errorf("error %v after %v, expected a retryable one after %v", err, elapsed, insertTimeout)

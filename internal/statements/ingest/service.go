@@ -4,6 +4,7 @@
 //
 //	admission.go  waits for memory, and holds a CPU slot while it decodes
 //	lanes.go      separates live inserts from backfills
+//	relay.go      hands the undecoded input of a backfill to a replica of its shard, which runs the other stages
 //	rows.go       converts, completes and hashes each batch, and splits it by partition
 //	spill.go      writes sorted runs to disk if the rows do not fit in memory
 //	commit.go     selects the identity, from package insertid for a token and from package contentid for content
@@ -94,6 +95,7 @@ type Shards interface {
 // Config configures a Service.
 type Config struct {
 	NodeName      string
+	Shard         int // Of which the node is a replica.
 	PeerClient    *peer.Client
 	PeerServer    *peer.Server // New registers the handler of forwarded inserts.
 	Shards        Shards
@@ -121,10 +123,11 @@ type Service struct {
 	combiner           combiner
 	spillBytes         int64 // The most that one insert keeps in memory.
 	scheduler          *scheduler.Scheduler
-	flows              flowTable
-	maxLiveVolumeBytes int64
-	contents           *contentid.Service
-	lateForwardTimeout time.Duration // defaultLateForwardTimeout, except in tests.
+	// The inserts that other nodes have relayed are flows of their own.
+	flows, relayedFlows flowTable
+	maxLiveVolumeBytes  int64
+	contents            *contentid.Service
+	lateForwardTimeout  time.Duration // defaultLateForwardTimeout, except in tests.
 }
 
 // New returns a service. It starts no goroutine.
@@ -139,11 +142,11 @@ func New(config Config) (*Service, error) {
 		config:    config,
 		scheduler: scheduler.Default,
 		liveLane: lane{
-			memory:        limiter{capacity: memoryBytes / 4},
+			memory: limiter{capacity: memoryBytes / 4}, relayMemory: limiter{capacity: memoryBytes / 16},
 			maxQueueDelay: liveQueueDelay, maxBatchBytes: maxLiveBatchBytes, bytesPerRunningBatch: liveBytesPerRunningBatch,
 		},
 		bulkLane: lane{
-			isBulk: true, memory: limiter{capacity: memoryBytes},
+			isBulk: true, memory: limiter{capacity: memoryBytes}, relayMemory: limiter{capacity: memoryBytes / 4},
 			maxQueueDelay: bulkQueueDelay, maxBatchBytes: bulkBatchBytes, bytesPerRunningBatch: bulkBatchBytes,
 		},
 		maxLiveVolumeBytes: max(coreCount*liveVolumeBytesPerCore, maxLiveInsertBytes),

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/statements/ingest"
 )
 
 // drainTimeout bounds the time for which a failed request's remaining body is discarded.
@@ -56,20 +55,6 @@ func (b *bodyReader) drain() {
 	}
 	_ = b.controller.SetReadDeadline(time.Now().Add(drainTimeout))
 	_, _ = io.Copy(io.Discard, b.request.Body) // After a failure, net/http closes the connection.
-}
-
-// reservingReader charges the output of a decompressor to an admission.
-type reservingReader struct {
-	reader    io.Reader
-	admission *ingest.Admission
-}
-
-func (r reservingReader) Read(buffer []byte) (int, error) {
-	count, readErr := r.reader.Read(buffer)
-	if err := r.admission.ReserveDecompressed(count); err != nil {
-		return 0, err
-	}
-	return count, readErr
 }
 
 // contentReader records whether its input had anything but white space.

@@ -8,6 +8,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/node/server/dataformat"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 )
 
@@ -33,7 +34,7 @@ func TestSQLAfterFormatIsNoData(t *testing.T) {
 	} {
 		x := &statement{parameters: &parameters{query: "INSERT INTO t FORMAT " + suffix}}
 		x.request = httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader("b\n"))
-		x.data = x.request.Body
+		x.data = &dataformat.Body{Reader: x.request.Body}
 		x.textMemory = operator.NewMemory(nil, "test", 1<<20).NewReservation()
 		if _, _, err := x.readStatement(); errcode.Is(err, errcode.SyntaxError) != expectsError {
 			t.Errorf("FORMAT %q: error %v, but expectsError is %t", suffix, err, expectsError)

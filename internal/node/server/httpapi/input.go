@@ -4,11 +4,10 @@ import (
 	"cmp"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 
-	"lodestone.example/lodestone.git/internal/format/compress"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/node/server/dataformat"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
 )
@@ -37,10 +36,12 @@ func (x *statement) readStatement() (parsed sql.Statement, text string, err erro
 		}
 		text += "\n"
 	}
+	x.isReadingText = true
 	if err := x.openData(); err != nil {
 		return nil, "", err
 	}
 	source := &textReader{reader: x.data, memory: x.textMemory}
+	defer func() { x.isReadingText, x.textBytes = false, source.sizeBytes }()
 	for _, prefixBytes := range []int{firstPrefixBytes, sql.MaximumLength + firstPrefixBytes} {
 		more, err := io.ReadAll(io.LimitReader(source, int64(prefixBytes)))
 		if err != nil {
@@ -77,16 +78,17 @@ func hasData(parsed sql.Statement) bool {
 	return ok && insert.Select == nil && insert.Format != ""
 }
 
-// admit waits for admission once, and routes the body through it.
-func (x *statement) admit() (err error) {
+// admit waits for admission once, and routes the body through it. insert is nil before the statement is known.
+func (x *statement) admit(insert *ingest.Insert) (err error) {
 	if x.admission != nil {
 		return nil
 	}
 	ctx := x.request.Context()
 	x.admission, err = x.config.Ingest.Admit(ctx, ingest.AdmissionRequest{
 		Connection: &getConnectionState(ctx).history,
-		SizeBytes:  x.request.ContentLength,
-		Priority:   cmp.Or(x.settings.Priority, x.session.Settings.Priority),
+		Insert:     insert, AllowsRelay: true,
+		SizeBytes: x.request.ContentLength,
+		Priority:  cmp.Or(x.settings.Priority, x.session.Settings.Priority),
 	})
 	if err == nil {
 		x.source = x.admission.NewReader(&x.body)
@@ -95,47 +97,35 @@ func (x *statement) admit() (err error) {
 }
 
 // Read reads the body as it was sent.
-func (x *statement) Read(buffer []byte) (int, error) { return x.source.Read(buffer) }
+func (x *statement) Read(buffer []byte) (int, error) {
+	count, err := x.source.Read(buffer)
+	if x.isReadingText && x.admission != nil && x.admission.MayBeRelayed() {
+		x.compressedPrefix.Write(buffer[:count])
+	}
+	return count, err
+}
 
 // openData sets x.data once. A decompressor takes megabytes, so a compressed body waits for admission
 // even before its statement is known.
-func (x *statement) openData() error {
+func (x *statement) openData() (err error) {
 	if x.data != nil {
 		return nil
 	}
-	x.data = x
 	encoding := x.request.Header.Get("Content-Encoding")
-	if encoding == "" && !x.parameters.decompress {
-		return nil
+	if encoding != "" || x.parameters.decompress {
+		if err := x.admit(nil); err != nil {
+			return err
+		}
 	}
-	if err := x.admit(); err != nil {
-		return err
-	}
-	content, err := compress.NewReservingContentReader(encoding, x, maxDecompressedBytes, x.admission.ReserveWindow)
-	if err != nil {
-		return err
-	}
-	x.data, x.decoders = reservingReader{content, x.admission}, append(x.decoders, content)
-	if x.parameters.decompress {
-		frames := compress.NewReader(content, maxDecompressedBytes)
-		frames.Reserve = x.admission.ReserveDecompressed
-		x.data, x.decoders = frames, append(x.decoders, frames)
-	}
-	return nil
-}
-
-func (x *statement) closeDecoders() {
-	for _, decoder := range slices.Backward(x.decoders) {
-		_ = decoder.Close() // It only recycles buffers.
-	}
-	if x.decoders != nil {
-		_ = x.admission.ReserveWindow(0) // The input has ended, so there is nothing to refuse.
-	}
-	x.decoders = nil
+	x.data, err = dataformat.OpenBody(x, encoding, x.parameters.decompress, x.admission)
+	return err
 }
 
 func (x *statement) releaseInput() {
-	x.closeDecoders()
+	x.data.Close()
+	if x.recorder != nil {
+		x.recorder.Release()
+	}
 	if x.admission != nil {
 		x.admission.Release()
 	}

@@ -19,6 +19,7 @@ import (
 	"lodestone.example/lodestone.git/internal/config/auth"
 	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/node/engine"
+	"lodestone.example/lodestone.git/internal/node/server/relay"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
 )
@@ -39,6 +40,7 @@ type Config struct {
 	NodeName      string
 	Engine        *engine.Engine
 	Ingest        *ingest.Service
+	Relay         *relay.Relay
 	Authenticator *auth.Authenticator
 	Admin         http.Handler // Serves every path other than / and /ping, and authenticates by itself. Optional.
 	Logger        *slog.Logger

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"io"
@@ -19,6 +20,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/httpwire"
 	"lodestone.example/lodestone.git/internal/node/engine"
 	"lodestone.example/lodestone.git/internal/node/server/dataformat"
+	"lodestone.example/lodestone.git/internal/node/server/relay"
 	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/settings"
@@ -30,8 +32,6 @@ const (
 	// firstPrefixBytes of a body hold nearly every statement. Only a longer one makes the server read more
 	// before admission.
 	firstPrefixBytes = 8 << 10
-	// maxDecompressedBytes bounds the temporary disk space that a small compressed body can take.
-	maxDecompressedBytes = 256 << 30
 )
 
 // statement is one request to the SQL endpoint.
@@ -50,8 +50,12 @@ type statement struct {
 
 	source    io.Reader // The body, through the admission if there is one.
 	admission *ingest.Admission
-	data      io.Reader // The decompressed source. Nil until openData.
-	decoders  []io.Closer
+	data      *dataformat.Body // The decompressed source. Nil until openData.
+	// textBytes of data were read with the statement. If the insert may be relayed, compressedPrefix is what they were decompressed from.
+	isReadingText    bool
+	textBytes        int
+	compressedPrefix bytes.Buffer
+	recorder         *relay.Recorder // Nil unless the insert is to be relayed.
 	// mayBeRemainder is set if the body can lack its start. See runStreamedUpload.
 	mayBeRemainder bool
 	// needsStrictHeader is set if only its header shows that such a body has its start.
@@ -182,24 +186,13 @@ func (x *statement) runInsert(parsed *sql.Insert, dataPrefix string) error {
 	if err := x.checkDataStart(parsed.Format, dataPrefix); err != nil {
 		return err
 	}
-	if err := x.admit(); err != nil {
+	if err := x.admit(insert); err != nil {
 		return err
 	}
-	if err := insert.Attach(x.admission); err != nil {
-		return err
+	hasContent, err := x.loadData(insert, parsed.Format, dataPrefix)
+	if err != nil {
+		return insert.ExplainRefusal(err)
 	}
-	if err := x.openData(); err != nil {
-		return err
-	}
-	data := x.data
-	if dataPrefix != "" {
-		data = io.MultiReader(strings.NewReader(dataPrefix), data)
-	}
-	content := &contentReader{reader: data}
-	if err := dataformat.Load(insert, parsed.Format, content, x.needsStrictHeader, &x.session, &x.settings); err != nil {
-		return err
-	}
-	x.closeDecoders()
 	if insert.Input().Kind == identity.Random {
 		if err := x.checkRepeatedInsert(); err != nil {
 			return err
@@ -207,18 +200,36 @@ func (x *statement) runInsert(parsed *sql.Insert, dataPrefix string) error {
 	}
 	// After a dropped connection, some clients repeat an insert without its body and trust the status.
 	isStream := insert.Input().Kind == identity.Stream
-	if isStream && !content.hasContent && !x.settings.InsertStreamIsEmpty {
+	if isStream && !hasContent && !x.settings.InsertStreamIsEmpty {
 		return errcode.New(errcode.NoDataToInsert, "the INSERT has no data; to consume offsets without rows, set insert_stream_is_empty = 1")
 	}
 	result, err := insert.Commit(ctx)
 	if err != nil {
 		return err
 	}
-	if result.RowCount == 0 && !content.hasContent && !isStream {
+	if result.RowCount == 0 && !hasContent && !isStream {
 		return errcode.New(errcode.NoDataToInsert, "the INSERT has no data")
 	}
 	x.recordResult(engine.Result{Duplicate: result.Duplicate, WrittenRows: result.RowCount, WrittenBytes: result.SizeBytes})
 	return nil
+}
+
+// loadData decodes the data of insert, unless a replica of its shard does.
+func (x *statement) loadData(insert *ingest.Insert, formatName, dataPrefix string) (hasContent bool, err error) {
+	if insert.ShouldRelay(x.admission) {
+		if isAnswered, err := x.relayInsert(insert, formatName, dataPrefix); isAnswered || err != nil {
+			return true, err
+		}
+	} else if err := insert.Attach(x.admission); err != nil {
+		return false, err
+	}
+	if err := x.openData(); err != nil {
+		return false, err
+	}
+	defer x.data.Close()
+	content := &contentReader{reader: io.MultiReader(strings.NewReader(dataPrefix), x.data)}
+	err = dataformat.Load(insert, formatName, content, x.needsStrictHeader, &x.session, &x.settings)
+	return content.hasContent, err
 }
 
 // changeSession runs SET or USE on the stored session, so that the URL parameters do not outlast the request.

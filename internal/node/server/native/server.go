@@ -18,6 +18,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/config/auth"
 	"lodestone.example/lodestone.git/internal/node/engine"
+	"lodestone.example/lodestone.git/internal/node/server/relay"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
 )
 
@@ -28,6 +29,7 @@ type Config struct {
 	NodeName      string
 	Engine        *engine.Engine
 	Ingest        *ingest.Service
+	Relay         *relay.Relay
 	Authenticator *auth.Authenticator
 	Logger        *slog.Logger
 }

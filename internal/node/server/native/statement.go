@@ -17,6 +17,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/node/engine"
 	"lodestone.example/lodestone.git/internal/node/server/dataformat"
+	"lodestone.example/lodestone.git/internal/node/server/relay"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
@@ -42,7 +43,10 @@ type statement struct {
 	sentProgress proto.Progress // The sums of the Progress packets.
 	startTime    time.Time
 	batchCounts  batchCounts // Of the blocks that are received.
-	batchKey     *batchKey   // Nil unless unconfirmedBatches tracks the insert.
+	// receivedBlockCount counts the blocks that have been acknowledged. relayBlocks can make them arrive again.
+	receivedBlockCount int
+	recorder           *relay.Recorder // Nil unless the insert is to be relayed.
+	batchKey           *batchKey       // Nil unless unconfirmedBatches tracks the insert.
 	// blockBuffer holds a block before compression.
 	blockBuffer []byte
 }
@@ -83,7 +87,7 @@ func (s *statement) readQuery() (err error) {
 		if packetBytes += sizeBytes; packetBytes <= maxUnadmittedBytes {
 			return nil
 		}
-		return s.admit(int64(packetBytes))
+		return s.admit(nil, int64(packetBytes), false)
 	}
 	s.query, err = s.packets.readQuery(s.revision)
 	s.packets.reserve, s.input.source = nil, s.socket
@@ -215,7 +219,10 @@ func (s *statement) runInsert(session *engine.Session, parsed *sql.Insert) (err 
 	defer insert.Abort()
 	if hasInlineData {
 		insert.RetainInput()
-		if err = s.attachAdmission(insert, int64(len(data))); err == nil {
+		if err = s.admit(insert, int64(len(data)), false); err == nil {
+			err = insert.Attach(s.admission)
+		}
+		if err == nil {
 			err = dataformat.Load(insert, parsed.Format, strings.NewReader(data), false, session, &s.settings)
 		}
 		s.input.source = s.socket
@@ -223,10 +230,10 @@ func (s *statement) runInsert(session *engine.Session, parsed *sql.Insert) (err 
 		if s.isClickHouseGo && s.settings.InsertDeduplicationToken != "" {
 			s.batchKey = new(makeBatchKey(session.User.Name, insert.Table().UUID, s.settings.InsertDeduplicationToken))
 		}
-		err = s.receiveBlocks(insert, acknowledger)
+		err = s.receiveBlocks(session, insert, acknowledger)
 	}
 	if err != nil {
-		return err
+		return insert.ExplainRefusal(err)
 	}
 	result, err := insert.Commit(ctx)
 	if s.batchKey != nil && err == nil && s.batchCounts.rowCount > 0 {
@@ -259,22 +266,15 @@ func (s *statement) appendProfileEvents() {
 }
 
 // admit waits for admission once, and routes the socket through it. The caller resets s.input.source.
-func (s *statement) admit(sizeBytes int64) (err error) {
+func (s *statement) admit(insert *ingest.Insert, sizeBytes int64, allowsRelay bool) (err error) {
 	if s.admission == nil {
 		s.admission, err = s.server.config.Ingest.Admit(s.server.running,
-			ingest.AdmissionRequest{Connection: &s.history, SizeBytes: sizeBytes, Priority: s.settings.Priority})
+			ingest.AdmissionRequest{Connection: &s.history, Insert: insert, SizeBytes: sizeBytes, Priority: s.settings.Priority, AllowsRelay: allowsRelay})
 	}
 	if err == nil {
 		s.input.source = s.admission.NewReader(s.socket)
 	}
 	return err
-}
-
-func (s *statement) attachAdmission(insert *ingest.Insert, sizeBytes int64) error {
-	if err := s.admit(sizeBytes); err != nil {
-		return err
-	}
-	return insert.Attach(s.admission)
 }
 
 func (s *statement) releaseAdmission() {
@@ -285,7 +285,7 @@ func (s *statement) releaseAdmission() {
 }
 
 // receiveBlocks sends the header of an INSERT and appends the client's blocks.
-func (s *statement) receiveBlocks(insert *ingest.Insert, acknowledger *blockAcknowledger) error {
+func (s *statement) receiveBlocks(session *engine.Session, insert *ingest.Insert, acknowledger *blockAcknowledger) error {
 	s.fields = insert.Fields()
 	appendTableColumns(&s.output, insert.Table().Columns)
 	s.appendBlock(proto.ServerCodeData, nil)
@@ -296,24 +296,21 @@ func (s *statement) receiveBlocks(insert *ingest.Insert, acknowledger *blockAckn
 	if _, err := s.packets.reader.Peek(1); err != nil {
 		return protocolError{errcode.New(errcode.NetworkError, "wait for the data of the INSERT: %w", err)}
 	}
-	defer func() { s.input.source = s.socket }()
-	if err := s.attachAdmission(insert, 0); err != nil {
+	defer s.finishInput()
+	if err := s.admit(insert, 0, true); err != nil {
+		return protocolError{err}
+	}
+	if insert.ShouldRelay(s.admission) {
+		if isAnswered, err := s.relayBlocks(session, insert, acknowledger); isAnswered || err != nil {
+			return err
+		}
+	}
+	if err := insert.Attach(s.admission); err != nil {
 		return protocolError{err}
 	}
 	var appendErr error
 	var rowCount int
-	for {
-		fields, block, err := s.readBatchData()
-		if err != nil {
-			return err
-		}
-		if len(fields) == 0 {
-			s.batchCounts.isComplete = true
-			remainderErr := s.recordBatchCounts()
-			return cmp.Or(insert.DeferInputError(appendErr, strings.NewReader("")), remainderErr)
-		}
-		s.batchCounts.addBlock(block.RowCount)
-		_ = s.recordBatchCounts() // Only a complete attempt is refused.
+	err := s.readBlocks(acknowledger, func(fields []column.Field, block *column.Block) {
 		// After bad data the remaining blocks are discarded, so that the connection stays usable.
 		if appendErr == nil {
 			appendErr = dataformat.AppendBlock(insert, fields, block, rowCount, &s.settings)
@@ -322,6 +319,33 @@ func (s *statement) receiveBlocks(insert *ingest.Insert, acknowledger *blockAckn
 			insert.Input().HashBlock(fields, block)
 			s.admission.DiscardPending()
 		}
+	})
+	if err != nil {
+		return err
+	}
+	remainderErr := s.recordBatchCounts()
+	return cmp.Or(insert.DeferInputError(appendErr, strings.NewReader("")), remainderErr)
+}
+
+// readBlocks passes the blocks of an INSERT to consume, up to the one that ends the data.
+func (s *statement) readBlocks(acknowledger *blockAcknowledger, consume func([]column.Field, *column.Block)) error {
+	for index := 0; ; index++ {
+		fields, block, err := s.readBatchData()
+		if err != nil {
+			return err
+		}
+		if len(fields) == 0 {
+			s.batchCounts.isComplete = true
+			return nil
+		}
+		if index < s.receivedBlockCount {
+			consume(fields, block)
+			continue
+		}
+		s.receivedBlockCount++
+		s.batchCounts.addBlock(block.RowCount)
+		_ = s.recordBatchCounts() // Only a complete attempt is refused.
+		consume(fields, block)
 		acknowledger.acknowledgeBlock()
 	}
 }
@@ -356,24 +380,11 @@ func (s *statement) readData() ([]column.Field, *column.Block, error) {
 	if err := s.packets.getError(); err != nil {
 		return nil, nil, protocolError{err}
 	}
-	var source nativeblock.Source = s.packets.reader
-	if s.query.isCompressed {
-		frames := compress.NewReader(s.packets.reader, nativeblock.MaxBlockBytes)
-		defer frames.Close()
-		frames.Reserve = s.reserveFrame
-		source = frames
-	}
-	options := nativeblock.Options{Revision: s.revision}
+	var reserveValues func(sizeBytes int) error
 	if s.admission != nil {
-		options.Reserve = s.admission.ReserveDecoded
+		reserveValues = s.admission.ReserveDecoded
 	}
-	fields, block, err := nativeblock.Decode(source, options)
-	if errcode.Is(err, errcode.StdException) {
-		err = errcode.New(errcode.IncorrectData, "cannot read a Data packet: %w", err)
-	}
-	if err == nil && s.query.isCompressed && source.Buffered() > 0 {
-		err = errcode.New(errcode.IncorrectData, "a compressed frame has %d bytes after its block", source.Buffered())
-	}
+	fields, block, err := dataformat.ReadBlock(s.packets.reader, s.revision, s.query.isCompressed, s.reserveFrame, reserveValues)
 	if err != nil {
 		return nil, nil, protocolError{err}
 	}

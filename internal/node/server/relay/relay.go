@@ -1,0 +1,147 @@
+// Package relay passes the undecoded input of an insert to a replica of its shard, where the inserts of all nodes combine.
+//
+// The origin has authenticated and authorized the client. It asks two replicas for their load, and sends the statement and
+// its session to the less loaded one. That replica waits for admission, and only then asks for the input, so a slow shard
+// holds a backfill back before anything is decoded or buffered there. It then runs the insert as if it had received it.
+//
+// The replica answers only with success or a retryable error. Otherwise it declines, and the origin runs the insert itself,
+// as it does if the replica is silent. Both attempts have the same identity and table version, so at most one adds rows.
+package relay
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"lodestone.example/lodestone.git/internal/config/auth"
+	"lodestone.example/lodestone.git/internal/foundation/clientconn"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/node/engine"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/sql/settings"
+	"lodestone.example/lodestone.git/internal/statements/ingest"
+)
+
+// relayTimeout exceeds the timeouts of the replica's insert. It ends a stream that has broken while other calls succeed.
+const relayTimeout = 30 * time.Second
+
+// insertMethod answers with a reply, takes the input unless that declines, and answers with another reply.
+var insertMethod = peer.NewStreamMethod[request]("relay.insert")
+
+var relayedInserts = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "lodestone_relayed_inserts_total", Help: "Inserts whose input this node passed to a replica of their shard, by what the replica did.",
+}, []string{"outcome"})
+
+// Input describes the bytes of an insert.
+type Input struct {
+	// Format is empty for the Data packets of the native protocol, which have NativeRevision.
+	Format         string
+	NativeRevision int
+	// ContentEncoding and HasFrames are the layers of compression, from the outside.
+	ContentEncoding string
+	HasFrames       bool
+	// DataPrefix replaces the first SkippedBytes of the decompressed input, which include the statement.
+	DataPrefix        string
+	SkippedBytes      int
+	NeedsStrictHeader bool // See dataformat.Load.
+}
+
+type request struct {
+	Origin     ingest.Origin
+	User       auth.User
+	Database   string
+	Settings   settings.Settings
+	Parameters map[string]string
+	QueryText  string
+	Input      Input
+	SizeBytes  int64
+}
+
+type reply struct {
+	IsDeclined bool // Nothing was saved.
+	Result     ingest.Result
+}
+
+// Config configures a Relay.
+type Config struct {
+	Topology   *topology.Topology
+	PeerClient *peer.Client
+	PeerServer *peer.Server // New registers the handlers.
+	Engine     *engine.Engine
+	Ingest     *ingest.Service
+}
+
+// Relay sends and receives the relayed inserts of one node. It is safe for concurrent use.
+type Relay struct {
+	config   Config
+	replicas replicaMonitor
+	// loadBytes is the input of the inserts that other nodes have relayed to this one, and that have not ended.
+	loadBytes atomic.Int64
+}
+
+// New returns a relay. It starts no goroutine.
+func New(config Config) *Relay {
+	r := &Relay{config: config, replicas: replicaMonitor{peers: config.PeerClient}}
+	insertMethod.Handle(config.PeerServer, r.handleInsert)
+	loadMethod.Handle(config.PeerServer, func(context.Context, *struct{}) (*int64, error) { return new(r.loadBytes.Load()), nil })
+	return r
+}
+
+// Send offers the complete input data of insert to a replica, after ingest.Insert.ShouldRelay. session.QueryText must end where
+// the data begins. If Send returns true, insert.Commit has the answer.
+func (r *Relay) Send(ctx context.Context, insert *ingest.Insert, admission *ingest.Admission, session *engine.Session, input Input, data []byte) (isAnswered bool) {
+	if len(data) < ingest.MinRelayedBytes || len(data) >= ingest.MaxRelayedBytes {
+		return false
+	}
+	shardNumber, origin := insert.BeginRelay(admission)
+	nodeName := r.replicas.selectReplica(r.config.Topology.GetReplicas(shardNumber))
+	if nodeName == "" {
+		relayedInserts.WithLabelValues("unreachable").Inc()
+		return false
+	}
+	answer, hasSentData, err := r.callReplica(ctx, nodeName, &request{
+		Origin: origin, User: session.User, Database: session.Database, Settings: session.Settings, Parameters: session.Parameters,
+		QueryText: session.QueryText, Input: input, SizeBytes: int64(len(data)),
+	}, data)
+	outcome := "answered"
+	switch hasFailed := errors.Is(err, peer.ErrTransport) || errors.Is(err, peer.ErrNotSent); {
+	case hasFailed && hasSentData:
+		outcome = "lost"
+		insert.RecordLostRelay(err)
+	case hasFailed:
+		outcome = "unreachable"
+	case err == nil && answer.IsDeclined:
+		outcome = "declined"
+	default:
+		insert.FinishRelay(answer.Result, err)
+		isAnswered = true
+	}
+	relayedInserts.WithLabelValues(outcome).Inc()
+	return isAnswered
+}
+
+func (r *Relay) callReplica(ctx context.Context, nodeName string, relayed *request, data []byte) (answer reply, hasSentData bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	defer cancel()
+	defer time.AfterFunc(watchInterval, func() { r.replicas.cancelIfSilent(ctx, cancel, nodeName) }).Stop()
+	stream, err := insertMethod.OpenBuffered(ctx, r.config.PeerClient, nodeName, relayed)
+	if err != nil {
+		return answer, false, err
+	}
+	defer stream.Close()
+	if err := stream.Receive(&answer); err != nil || answer.IsDeclined {
+		return answer, false, err
+	}
+	// The request names the table version that was read before this check, so the insert cannot follow a later DROP PARTITION.
+	if err := clientconn.Check(ctx); err != nil {
+		return answer, false, err
+	}
+	if _, err = stream.Write(data); err == nil {
+		err = stream.Receive(&answer)
+	}
+	return answer, true, err
+}
