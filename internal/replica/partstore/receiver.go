@@ -48,7 +48,12 @@ func (r *Receiver) Receive(source io.Reader, path string, expected manifest.NewP
 	if err != nil {
 		return err
 	}
-	if _, err := r.CopyVerified(file, source, expected, 0); err != nil {
+	if filler, isFiller := file.(writecache.Filler); isFiller && r.Throttle == nil {
+		err = fillVerified(filler, source, expected)
+	} else {
+		_, err = r.CopyVerified(file, source, expected, 0)
+	}
+	if err != nil {
 		return errors.Join(err, file.Close())
 	}
 	r.ScheduleSync(file)
@@ -93,6 +98,20 @@ func (r *Receiver) CopyVerified(file vfs.File, source io.Reader, expected manife
 		offset += uint64(len(chunk))
 	}
 	return offset, verifyPart(written, int64(expected.SizeBytes), expected.RowCount, expected.AttemptIDSum)
+}
+
+// fillVerified is CopyVerified for a whole part, without a buffer.
+func fillVerified(file writecache.Filler, source io.Reader, expected manifest.NewPart) error {
+	err := file.Fill(int64(expected.SizeBytes), func(piece []byte) error {
+		if _, err := io.ReadFull(source, piece); err != nil {
+			return InterruptedError{err}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return verifyPart(file, int64(expected.SizeBytes), expected.RowCount, expected.AttemptIDSum)
 }
 
 // InterruptedError is a failure of the source of a transfer, after which the written bytes are still valid.

@@ -208,6 +208,9 @@ func (s *Store) CreateFile(path string, sizeBytes uint64, usage writecache.Usage
 		return nil, err
 	}
 	file, isCached := s.WriteCache.WrapFile(file, path, sizeBytes, usage)
+	if isCached && usage == writecache.ReadSoon { // It stays a writecache.Filler. Its reservation ends with its transfer.
+		return file, nil
+	}
 	if !isCached && sizeBytes > writebackBytes {
 		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes, NoSyncOnClose: true})
 	}

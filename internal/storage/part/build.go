@@ -2,8 +2,9 @@ package part
 
 import (
 	"slices"
-	"sync"
+	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/bufferstack"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -55,7 +56,7 @@ type builder struct {
 	insertIndexes column.Fixed[uint32]
 }
 
-var builderPool = sync.Pool{New: func() any { return new(builder) }}
+var idleBuilders = bufferstack.Stack[builder]{IdleTimeout: 5 * time.Second}
 
 // Build sorts the rows of blocks by the table's sort key and appends one part to buffer. A block has one vector for
 // each of the table's columns, and the rows are grouped by insert in the order of identity.Inserts. Rows with equal
@@ -70,9 +71,9 @@ func BuildWithCompression(buffer []byte, identity Identity, compression Compress
 	if err != nil {
 		return nil, err
 	}
-	b := builderPool.Get().(*builder)
+	b := idleBuilders.Get()
 	writer := &b.writer
-	defer builderPool.Put(b)
+	defer idleBuilders.Put(b)
 	defer writer.Release()
 	// A part is usually less than half the size of its values.
 	if err := writer.begin(column.Grow(buffer, sizeBytes/2), identity, compression); err != nil {

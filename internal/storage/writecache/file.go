@@ -92,18 +92,35 @@ type writer struct {
 	err          error // Of a failed write, or os.ErrClosed. Every later operation returns it.
 }
 
-func (w *writer) Write(data []byte) (writtenBytes int, err error) {
+// Filler is a file from WrapFile that is cached.
+type Filler interface {
+	vfs.File
+	// Fill appends sizeBytes without a copy. It calls fill for each piece of the cache's memory, and stops at an error.
+	Fill(sizeBytes int64, fill func(piece []byte) error) error
+}
+
+func (w *writer) Fill(sizeBytes int64, fill func(piece []byte) error) error {
 	e := w.entry
-	for w.err == nil && writtenBytes < len(data) {
+	for end := e.sizeBytes + sizeBytes; w.err == nil && e.sizeBytes < end; {
 		// The ring buffer must not reuse a chunk that has unflushed bytes.
 		limit := w.flushedBytes/chunkBytes*chunkBytes + int64(min(len(e.chunks)*chunkBytes, maxWriteBytes))
-		count := copy(e.getMemory(e.sizeBytes, limit), data[writtenBytes:])
-		writtenBytes, e.sizeBytes = writtenBytes+count, e.sizeBytes+int64(count)
-		if e.sizeBytes == limit {
+		piece := e.getMemory(e.sizeBytes, min(limit, end))
+		if w.err = fill(piece); w.err != nil {
+			break
+		}
+		if e.sizeBytes += int64(len(piece)); e.sizeBytes == limit {
 			w.err = w.flush()
 		}
 	}
-	return writtenBytes, w.err
+	return w.err
+}
+
+func (w *writer) Write(data []byte) (writtenBytes int, err error) {
+	err = w.Fill(int64(len(data)), func(piece []byte) error {
+		writtenBytes += copy(piece, data[writtenBytes:])
+		return nil
+	})
+	return writtenBytes, err
 }
 
 // flush passes all bytes to the file system: whole pages directly, and the rest through the page cache.

@@ -21,7 +21,7 @@ import (
 
 const (
 	// chunkBytes is the unit of allocation, and a multiple of every page size.
-	chunkBytes = 64 << 10
+	chunkBytes = 256 << 10
 	// maxFileBytes is the most memory that one file takes. It holds a segment of an ordinary part, which a merge reads back.
 	maxFileBytes = 64 << 20
 	// protectionDuration is how long a ReadSoon file cannot be evicted. When merges are behind, the oldest files are read
