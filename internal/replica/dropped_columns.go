@@ -131,7 +131,7 @@ func (g *group) waitForReplacedFiles(ctx context.Context, partitionID string) er
 			}
 		}
 	}
-	g.files.WaitForRunningRemoval()
+	g.files.RemoveRecycledFiles()
 	return nil
 }
 

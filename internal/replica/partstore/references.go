@@ -13,7 +13,7 @@ import (
 // fileReferences decides when the files of a Store are deleted: a file that the inventory has retired is deleted
 // when its reference count is 0.
 type fileReferences struct {
-	// removalMutex is held from the rename of a retired file until its unlink. It precedes renameMutex.
+	// removalMutex is held from the rename of a retired file until its unlink or recycling. It precedes renameMutex.
 	removalMutex sync.Mutex
 	// renameMutex is held during each rename that frees or reuses the name of a retired file. It precedes mutex.
 	renameMutex sync.Mutex
@@ -113,6 +113,7 @@ func (s *Store) closeHandles(handles ...*part.File) {
 
 // Close closes all handles.
 func (s *Store) Close() {
+	s.RemoveRecycledFiles()
 	var handles []*part.File
 	s.mutex.Lock()
 	for _, entry := range s.parts {
@@ -229,17 +230,11 @@ func (s *Store) removeRetiredFiles(ctx context.Context) {
 	}
 }
 
-// WaitForRunningRemoval returns once each retired file that has left the parts directory is unlinked.
-func (s *Store) WaitForRunningRemoval() {
-	s.removalMutex.Lock()
-	defer s.removalMutex.Unlock()
-}
-
 func (s *Store) removeRetiredFile(name string) {
 	s.removalMutex.Lock()
 	defer s.removalMutex.Unlock()
 	if path := s.moveRemovable(name); path != "" {
-		s.LogFailure("remove a part", s.FS.Remove(path))
+		s.recycleOrRemove(path)
 	}
 }
 

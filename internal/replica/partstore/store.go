@@ -62,6 +62,7 @@ type Store struct {
 	ticketLocks       sync.Map // See lockTicket.
 
 	temporaryCount atomic.Uint64
+	recycled       recycledFiles
 	fileReferences
 }
 
@@ -170,8 +171,11 @@ func (s *Store) CreateTemporaryPath() string {
 // SyncParts stops the node after an I/O error. The kernel reports a failed write-back only once, so a later
 // fsync could succeed without the names that this one lost.
 func (s *Store) SyncParts() error {
+	finishSync := s.recycled.beginSync()
 	err := durable.SyncDirectory(s.FS, s.GetPath(PartsDirectory))
-	if errors.Is(err, syscall.EIO) {
+	if err == nil {
+		finishSync()
+	} else if errors.Is(err, syscall.EIO) {
 		s.OnFatalError(fmt.Errorf("fsync %s: %w", s.GetPath(PartsDirectory), err))
 	}
 	return err
@@ -201,11 +205,16 @@ func (s *Store) SelectExisting(files []inventory.File) []inventory.File {
 	})
 }
 
-// CreateFile returns a new file for about sizeBytes, whose writes consume reservation.
-func (s *Store) CreateFile(path string, sizeBytes uint64, usage writecache.Usage, reservation *diskbudget.Reservation) (vfs.File, error) {
-	file, err := s.FS.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
+// CreateFile returns a file for about sizeBytes, whose writes consume reservation. With writecache.ReadSoon the size must be exact,
+// because the file can have other bytes until they are overwritten.
+func (s *Store) CreateFile(path string, sizeBytes uint64, usage writecache.Usage, reservation *diskbudget.Reservation) (file vfs.File, err error) {
+	if usage == writecache.ReadSoon && s.WriteCache != nil {
+		file = s.reuseFile(path, int64(sizeBytes))
+	}
+	if file == nil {
+		if file, err = s.FS.Create(path, vfs.WriteCategoryUnspecified); err != nil {
+			return nil, err
+		}
 	}
 	file, isCached := s.WriteCache.WrapFile(file, path, sizeBytes, usage)
 	if isCached && usage == writecache.ReadSoon { // It stays a writecache.Filler. Its reservation ends with its transfer.

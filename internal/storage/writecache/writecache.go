@@ -89,7 +89,7 @@ func New(base vfs.FS, options Options) (*FS, error) {
 	return c, nil
 }
 
-// WrapFile takes a file that was just created at path, and that one goroutine fills sequentially with about sizeBytes. It returns
+// WrapFile takes a file that was just opened at path, and that one goroutine writes from its start with about sizeBytes. It returns
 // file itself if c is nil or does not cache it. The result must be closed before the file is renamed or removed.
 func (c *FS) WrapFile(file vfs.File, path string, sizeBytes uint64, usage Usage) (wrapped vfs.File, isCached bool) {
 	if c == nil || usage == Uncached || sizeBytes < c.minFileBytes || usage == ReadSoon && sizeBytes > maxFileBytes {
@@ -165,7 +165,8 @@ func (c *FS) finishEntry(e *entry, isWritten bool) {
 	c.entries[e.path], e.element, e.closeTime = e, c.queues[e.usage].PushBack(e), time.Now()
 }
 
-func (c *FS) evictPath(path string) {
+// Evict frees the memory of a file.
+func (c *FS) Evict(path string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.evictLocked(path)
@@ -190,14 +191,14 @@ func (c *FS) findEntry(path string) *entry {
 
 // Create implements vfs.FS.
 func (c *FS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	c.evictPath(path)
+	c.Evict(path)
 	return c.FS.Create(path, category)
 }
 
 // Rename implements vfs.FS.
 func (c *FS) Rename(oldPath, newPath string) error {
 	moved := c.findEntry(oldPath)
-	c.evictPath(newPath)
+	c.Evict(newPath)
 	if err := c.FS.Rename(oldPath, newPath); err != nil || moved == nil {
 		return err
 	}
@@ -213,7 +214,7 @@ func (c *FS) Rename(oldPath, newPath string) error {
 
 // Remove implements vfs.FS.
 func (c *FS) Remove(path string) error {
-	c.evictPath(path)
+	c.Evict(path)
 	return c.FS.Remove(path)
 }
 
