@@ -8,9 +8,9 @@ import (
 func TestSchedulingMeterCountsOnlyTimeWithoutCPU(t *testing.T) {
 	const lateness = 250 * time.Millisecond
 	var starved, busy schedulingMeter
-	for index := range time.Duration(30) {
-		starved.recordWakeup(lateness, index*5*time.Millisecond)
-		busy.recordWakeup(lateness, (index+1)*lateness)
+	for index := range 30 {
+		starved.recordWakeup(lateness, time.Duration(index)*5*time.Millisecond)
+		busy.recordWakeup(lateness, time.Duration(index+1)*lateness)
 	}
 	if starved.average.Round(time.Millisecond) != 245*time.Millisecond || busy.average != 0 {
 		t.Errorf("averages are %s when starved and %s when busy, expected 245ms and 0s", starved.average, busy.average)
