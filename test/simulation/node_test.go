@@ -99,6 +99,7 @@ func (n *node) start() {
 		Replica: n.replica, Names: names, Process: p.id, DiskID: n.disk.id, ManualRestore: n.isManual,
 		Limits: n.limits, Blocks: n, Random: n.random.Uint64,
 	}, disk, n.readClock())
+	p.machine.SetClusterGroupCount(n.clusterGroupCount)
 	n.process, p.acceptorID = p, uint64(p.id)
 	n.oracle.observeStart(n)
 	n.deliver(p, n.applyCatalog)

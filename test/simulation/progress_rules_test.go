@@ -43,6 +43,12 @@ var handoverMutations = []mutation{
 	{"short-starvation-is-ignored", "short-starvation", tooManyEpochs, []edit{{slownessFile, "= 750 * time.Millisecond", "= 1"}}},
 	{"only-journal-counts", "slow-leader-with-one-link", "still leads", []edit{{slownessFile, "g.isBlockingFollowers()", "false"}}},
 	{"election-allows-for-syncs", "slow-disks-elect-leader", "no replica accepts writes", []edit{{slownessFile, "= 15 * time.Second", "= time.Duration(0)"}}},
+	{"confirmation-awaits-stamp", "zone-returns", tooManyEpochs, []edit{{
+		"protocol/replication/registry_writes.go", "l.checks.newRaftTerm == 0 || !g.hasWorkingFollower()", "true",
+	}}},
+	{"needed-process-is-confirmed", "follower-fails-before-confirmation", "confirmed at once", []edit{{
+		"protocol/replication/registry_writes.go", "return !g.hasWorkingFollower() || ", "return ",
+	}}},
 	{"outage-starts-backoff", "two-candidates-without-etcd", "r3 is starved", []edit{{
 		"protocol/replication/election.go", "now + campaignBackoffDuration", "0",
 	}}},

@@ -3,6 +3,8 @@ package simulation
 import (
 	"slices"
 	"time"
+
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 const (
@@ -21,6 +23,8 @@ var slowScenarios = []scenario{
 	{name: "slow-leader-with-one-link", run: runSlowLeaderWithOneLink},
 	{name: "slow-disks-with-one-link", run: runSlowDisksWithOneLink},
 	{name: "slow-disks-elect-leader", run: runSlowDisksElectLeader},
+	{name: "zone-returns", run: runZoneReturns},
+	{name: "follower-fails-before-confirmation", run: runFollowerFailsBeforeConfirmation},
 }
 
 func (n *node) starve() {
@@ -160,4 +164,30 @@ func runSlowDisksElectLeader(s *script, r1, r2, r3 *node) {
 		s.runInsertsUntilLeader(r1)
 		s.waitForSync(r1, r2, r3)
 	}
+}
+
+// The return of r3 coincides with an election of etcd. The leader renews its stamp, and needs no new epoch.
+func runZoneReturns(s *script, r1, r2, r3 *node) {
+	r3.crash()
+	s.saveNew("3")
+	s.checkEpochCount(0, func() {
+		s.etcd.raftTerm++
+		r3.start()
+		s.waitForSync(r1, r2, r3)
+	})
+}
+
+// In a large cluster the confirmation of r3 can wait for seconds, but not once the quorum needs it.
+func runFollowerFailsBeforeConfirmation(s *script, r1, r2, r3 *node) {
+	r1.machine.SetClusterGroupCount(100_000)
+	r3.crash()
+	s.saveNew("3")
+	r3.start()
+	s.runFor(300 * time.Millisecond)
+	r2.crash()
+	s.runFor(500 * time.Millisecond)
+	if state := r3.machine.GetStatus().State; state != replication.Verified {
+		s.fail("r3 is %s, expected it to be confirmed at once", state)
+	}
+	r1.machine.SetClusterGroupCount(0)
 }

@@ -53,12 +53,13 @@ type world struct {
 	// Only scenarios set these. Without allowsSalvageCommand, a scenario fails if an insert is held at its end.
 	allowsSalvageCommand, canKeyVary bool
 
-	random   *rand.Rand
-	profile  profile
-	limits   replication.Limits
-	isManual bool
-	trace    func(format string, arguments ...any) // Nil unless the schedule is traced.
-	coverage map[string]int
+	random            *rand.Rand
+	profile           profile
+	limits            replication.Limits
+	isManual          bool
+	clusterGroupCount int                                   // For the processes that start. Other groups are not simulated.
+	trace             func(format string, arguments ...any) // Nil unless the schedule is traced.
+	coverage          map[string]int
 
 	now      time.Duration
 	sequence uint64
@@ -106,6 +107,9 @@ func newWorld(seed uint64, faults profile) *world {
 	}
 	if *isTraced {
 		w.trace = func(format string, arguments ...any) { fmt.Printf(format+"\n", arguments...) }
+	}
+	if faults.slowNodes {
+		w.clusterGroupCount = pick(random, 0, 100, 400)
 	}
 	shardCount := 1
 	if faults.shardCounts != nil {

@@ -14,11 +14,16 @@ const (
 	maxVerifyInterval    = 10 * time.Minute
 	// recordInterval paces the updates of the replica records.
 	recordInterval = 2 * time.Second
+	// When a zone returns, every group has a process to confirm. The groups spread those reads of the registry, and with
+	// them the catch-up of the replicas, over confirmationDelayPerGroup times their number, up to maxConfirmationDelay.
+	confirmationDelayPerGroup = 15 * time.Millisecond
+	maxConfirmationDelay      = 10 * time.Second
 )
 
 // checkSchedule says when a leader checks the registry, and when it updates the replica records.
 type checkSchedule struct {
 	checkedAt, verifyAt, recordedAt time.Duration
+	confirmAt                       time.Duration // 0 unless a process waits for its confirmation.
 	isCheckDue, isVerifyDue         bool
 	// newRaftTerm, unless it is 0, is a term of etcd that the stamp lacks. It was read before newRaftTermRound began.
 	newRaftTerm, newRaftTermRound uint64
@@ -42,7 +47,7 @@ func (g *Group) writeRegistry() {
 	if g.operation != nil {
 		return
 	}
-	l.checks.isVerifyDue = l.checks.isVerifyDue || l.listUnconfirmed() != [replicaCount]manifest.ProcessID{}
+	l.checks.isVerifyDue = l.checks.isVerifyDue || g.isConfirmationDue()
 	if l.checks.isVerifyDue || now >= l.checks.verifyAt {
 		g.verifyRegistry()
 		return
@@ -88,6 +93,34 @@ func (g *Group) writeRegistry() {
 	})
 }
 
+// isConfirmationDue reports whether the leader must now read the registry for a process that it has not confirmed.
+// That can wait while another follower completes the quorum.
+func (g *Group) isConfirmationDue() bool {
+	l, now := g.leadership, g.clock.Elapsed
+	if l.listUnconfirmed() == [replicaCount]manifest.ProcessID{} {
+		l.checks.confirmAt = 0
+		return false
+	}
+	if l.checks.confirmAt == 0 {
+		l.checks.confirmAt = now
+		if spread := min(time.Duration(g.clusterGroupCount-1)*confirmationDelayPerGroup, maxConfirmationDelay); spread > 0 {
+			l.checks.confirmAt += time.Duration(g.config.Random() % uint64(spread))
+		}
+	}
+	return !g.hasWorkingFollower() || now >= l.checks.confirmAt && l.checks.newRaftTerm == 0
+}
+
+// hasWorkingFollower reports whether a verified follower without an impairment acknowledges entries.
+func (g *Group) hasWorkingFollower() bool {
+	for replica, progress := range g.leadership.followers {
+		if replica != g.config.Replica && g.isResponsive(replica) && progress.report.State == Verified && g.leadership.getMatch(replica) > 0 &&
+			progress.report.Impairment == unimpaired {
+			return true
+		}
+	}
+	return false
+}
+
 // verifyRegistry reads and checks every key. It writes nothing. It also confirms the leader to the processes that
 // started before it. A guard alone cannot, because a rollback makes the guard of a deposed leader hold again.
 func (g *Group) verifyRegistry() {
@@ -101,11 +134,14 @@ func (g *Group) verifyRegistry() {
 			g.stepDown(err.Error(), g.config.Replica)
 			return
 		}
-		if image.MayBeRolledBack && processes != [replicaCount]manifest.ProcessID{} { // Only Decide can judge their disks.
-			g.stepDown("a replica has restarted, and etcd has restarted or changed its leader", g.config.Replica)
-			return
-		}
 		l.observeRaftTerm(result.HeadStamp.RaftTerm)
+		if image.MayBeRolledBack && processes != [replicaCount]manifest.ProcessID{} {
+			if l.checks.newRaftTerm == 0 || !g.hasWorkingFollower() { // Only Decide can judge their disks.
+				g.stepDown("a replica has restarted, and etcd has restarted or changed its leader", g.config.Replica)
+				return
+			}
+			processes = [replicaCount]manifest.ProcessID{} // They wait for renewStamp, as if they had started after it.
+		}
 		l.confirmProcesses(processes)
 		g.answerVerifications(requestCount)
 	})

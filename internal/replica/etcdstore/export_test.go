@@ -2,6 +2,7 @@ package etcdstore
 
 import (
 	"context"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 )
@@ -17,4 +18,25 @@ func (s *Store) HoldBatch(ctx context.Context) (countJoined func() int, send fun
 		defer s.mutex.Unlock()
 		return len(held.requests) - 1
 	}, func() { s.sendBatch(ctx, held, nil) }
+}
+
+// ProbeMembers is the search before a retry, with a timeout that no test reaches.
+func (s *Store) ProbeMembers() {
+	s.mutex.Lock()
+	first := s.member
+	s.succeededAt = time.Now().Add(time.Hour) // No call probes by itself.
+	s.mutex.Unlock()
+	s.probeMembers(first, time.Hour)
+}
+
+// SendWithoutTimeout probes the member in use, and sends it a transaction that only the store's other calls can end.
+func (s *Store) SendWithoutTimeout(ctx context.Context) error {
+	s.ProbeMembers()
+	s.mutex.Lock()
+	member := s.member
+	s.mutex.Unlock()
+	ctx, endCall := s.trackCall(ctx, member, true)
+	defer endCall()
+	_, _ = runRequests(ctx, s.members[member], []request{{transaction: &registry.Transaction{}}})
+	return context.Cause(ctx)
 }

@@ -17,8 +17,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
@@ -78,6 +78,8 @@ type Store struct {
 	pace        *rate.Limiter
 	speculation *rate.Limiter // See newSpeculationBudget.
 
+	searches singleflight.Group // Of skipUnresponsiveMembers.
+
 	transactions, writtenBytes *prometheus.CounterVec
 	reads                      prometheus.Counter
 
@@ -89,10 +91,11 @@ type Store struct {
 	mutex sync.Mutex
 	// member is the one in use. The store moves on when it fails, so that a frozen member delays one
 	// request and not every n-th.
-	member      int
-	latency     time.Duration // A moving average.
-	succeededAt time.Time
-	delayedAt   time.Time // When an attempt last took minTimeout or more.
+	member       int
+	latency      time.Duration // A moving average.
+	succeededAt  time.Time     // Of the last call to member, or zero. A member without a recent one is probed first.
+	delayedAt    time.Time     // When an attempt last took minTimeout or more.
+	memberStates []memberState
 	// lastBatch is the newest batch of appends, which can be open, in flight or done.
 	lastBatch *batch
 	// lastLineageCheck is the newest check, which can be waiting, in flight or done.
@@ -127,7 +130,7 @@ func New(client *clientv3.Client, cluster string, shardCount int, metrics promet
 		s.connections, s.addresses = append(s.connections, connection), append(s.addresses, path.Base(endpoint))
 		s.members = append(s.members, clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(singleAttemptConnection{connection}), client))
 	}
-	s.member = rand.IntN(len(s.members))
+	s.member, s.memberStates = rand.IntN(len(s.members)), make([]memberState, len(s.members))
 	return s, nil
 }
 
@@ -177,7 +180,9 @@ func (s *Store) Execute(ctx context.Context, group manifest.GroupID, transaction
 
 func (s *Store) readGroup(ctx context.Context, group manifest.GroupID, attempt int) (registry.Result, error) {
 	return callMember(ctx, s, s.getReadDelay(), attempt, func(ctx context.Context, member int) (registry.Result, error) {
-		return readAll(ctx, s.members[member], GetGroupPrefix(s.cluster, group))
+		result, err := readAll(ctx, s.members[member], GetGroupPrefix(s.cluster, group))
+		s.recordRaftTerm(member, result.HeadStamp.RaftTerm)
+		return result, err
 	})
 }
 
@@ -190,26 +195,12 @@ func (s *Store) send(ctx context.Context, requests []request, attempt int) ([]re
 		}
 	}
 	return callMember(ctx, s, delay, attempt, func(ctx context.Context, member int) ([]registry.Result, error) {
-		return runRequests(ctx, s.members[member], requests)
+		results, err := runRequests(ctx, s.members[member], requests)
+		if err == nil {
+			s.recordRaftTerm(member, results[0].RaftTerm)
+		}
+		return results, err
 	})
-}
-
-// callMember runs call on the member in use. Its timeout includes extraTime, and starts again while the
-// member keeps sending, because the response can be large, or queued behind a large one. etcd ends a call that hangs.
-func callMember[T any](ctx context.Context, s *Store, extraTime time.Duration, attempt int, call func(ctx context.Context, member int) (T, error)) (T, error) {
-	member, timeout := s.chooseMember(ctx, extraTime, attempt)
-	callContext, cancel := s.meter.WithIdleTimeout(clientv3.WithRequireLeader(ctx), s.addresses[member], timeout)
-	defer cancel()
-	start := time.Now()
-	response, err := call(callContext, member)
-	if err != nil && callContext.Err() != nil {
-		err = context.Cause(callContext)
-	}
-	// A member reports its status without a quorum or a working disk.
-	if _, isStatus := any(response).(*etcdserverpb.StatusResponse); err == nil && !isStatus {
-		s.isUnreachable.Store(false)
-	}
-	return response, s.recordAttempt(ctx, member, min(time.Since(start), timeout), err)
 }
 
 // waitForShare delays a restore's write until the node's share of the rate allows it. The write starts at
@@ -230,74 +221,6 @@ func (s *Store) IsSlow() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return time.Since(s.delayedAt) < maxTimeout
-}
-
-func (s *Store) isMemberUnconfirmed() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return time.Since(s.succeededAt) > probeAfterIdle
-}
-
-// skipUnresponsiveMembers moves on to the next member that answers at all. During an election every member fails
-// in turn, and a retry would otherwise return to the dead or frozen leader with a longer timeout. Without a budget for
-// its probe, a member is used unprobed.
-func (s *Store) skipUnresponsiveMembers(ctx context.Context) {
-	s.mutex.Lock()
-	first, timeout := s.member, probeTimeout+s.latency
-	s.mutex.Unlock()
-	for offset := range s.members {
-		member := (first + offset) % len(s.members)
-		if !s.allowProbe(member) {
-			s.replaceMember(first, member)
-			return
-		}
-		probeContext, cancel := context.WithTimeout(ctx, timeout)
-		_, err := s.members[member].Get(probeContext, GetClusterPrefix(s.cluster), clientv3.WithSerializable())
-		if cancel(); err == nil {
-			s.replaceMember(first, member)
-			return
-		}
-	}
-}
-
-// replaceMember has no effect if another request has already left previous.
-func (s *Store) replaceMember(previous, member int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.member == previous {
-		s.member = member
-	}
-}
-
-func (s *Store) chooseMember(ctx context.Context, extraTime time.Duration, attempt int) (member int, timeout time.Duration) {
-	if attempt > 0 || s.isMemberUnconfirmed() {
-		s.skipUnresponsiveMembers(ctx)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	timeout = max(minTimeout, latencyFactor*s.latency) + extraTime
-	return s.member, min(timeout+timeout*time.Duration(min(attempt, maxAttempt))/2, maxTimeout)
-}
-
-// recordAttempt updates the latency or leaves the member that has failed. It returns err with its context.
-func (s *Store) recordAttempt(ctx context.Context, member int, latency time.Duration, err error) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if latency >= minTimeout {
-		s.delayedAt = time.Now()
-	}
-	if err == nil {
-		s.latency += (latency - s.latency) / 8
-		s.succeededAt = time.Now()
-		return nil
-	}
-	if s.member == member && !errors.Is(ctx.Err(), context.Canceled) {
-		s.member = (member + 1) % len(s.members)
-	}
-	if errors.Is(err, rpctypes.ErrNoSpace) {
-		return fmt.Errorf("etcd has raised its NOSPACE alarm: compact and defragment it, then disarm the alarm: %w", err)
-	}
-	return fmt.Errorf("etcd at %s: %w", s.client.Endpoints()[member], err)
 }
 
 // ReadImage reads a group's registry, from any member that answers.

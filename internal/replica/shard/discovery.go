@@ -133,6 +133,15 @@ func (c *Client) DiscoverLeader(group manifest.GroupID, excluded string) string 
 // ForgetLeader makes the next request ask the replicas who leads group.
 func (c *Client) ForgetLeader(group manifest.GroupID) { c.leaders.Delete(group) }
 
+// ForgetLeaderships is ForgetLeader for the groups of nodeName. A frozen node has lost them all, and the first request
+// of each would otherwise wait for it.
+func (c *Client) ForgetLeaderships(nodeName string) {
+	c.leaders.Range(func(group, _ any) bool {
+		c.leaders.CompareAndDelete(group, nodeName)
+		return true
+	})
+}
+
 // watchLeader cancels a slow call once the other replicas have stopped following its leader, or once the call's
 // relay, which is nil for a direct call, has been replaced by another.
 func (c *Client) watchLeader(ctx context.Context, cancel context.CancelFunc, group manifest.GroupID, leader string, relay any) {
@@ -142,6 +151,7 @@ func (c *Client) watchLeader(ctx context.Context, cancel context.CancelFunc, gro
 			cancel()
 		}
 		if result := c.discover(group, leader); result.responder != "" && result.leader != leader {
+			c.ForgetLeaderships(leader)
 			cancel()
 		}
 		wait.Sleep(ctx, interval)

@@ -63,6 +63,8 @@ func (c *fakeShardClient) GetLeader(context.Context, manifest.GroupID) (string, 
 
 func (c *fakeShardClient) ForgetLeader(manifest.GroupID) {}
 
+func (c *fakeShardClient) ForgetLeaderships(string) {}
+
 func (c *fakeShardClient) FindDigestSeed(context.Context, manifest.GroupID, schema.BlockID) (uint64, bool) {
 	return 0, false
 }

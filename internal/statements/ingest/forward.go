@@ -111,7 +111,7 @@ func (s *Service) commitBuffered(request *commitRequest) outcome {
 		}
 		return forwarded.outcome
 	}
-	s.config.Shards.ForgetLeader(group)
+	s.config.Shards.ForgetLeaderships(leader)
 	request.isForwarded = forwarded.isLost
 	local := s.combiner.submit(request)
 	if forwarded.err == errForwardPending && (local.err != nil || local.isDuplicate) { //nolint:errorlint // Never wrapped.

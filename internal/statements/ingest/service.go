@@ -88,6 +88,7 @@ type Shards interface {
 	Insert(ctx context.Context, request shard.InsertRequest) []shard.Outcome
 	GetLeader(ctx context.Context, group manifest.GroupID) (nodeName string, err error)
 	ForgetLeader(group manifest.GroupID)
+	ForgetLeaderships(nodeName string)
 	FindDigestSeed(ctx context.Context, group manifest.GroupID, id schema.BlockID) (seed uint64, hasRecord bool)
 	ReportRefusal(ctx context.Context, group manifest.GroupID, id schema.BlockID, window manifest.Window)
 }

@@ -1,0 +1,187 @@
+package etcdstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"lodestone.example/lodestone.git/internal/protocol/registry"
+)
+
+// This file chooses the member for a call, and ends the calls that will get no response. A call's timeout alone does not:
+// it starts again while the member answers the calls of other groups. journal/zone-failover.md has the measurements.
+
+var (
+	errLeaderChanged = errors.New("etcd has changed its leader during the request")
+	errMemberSilent  = errors.New("the member is silent, and another one answers")
+)
+
+// memberState is what the store knows of one member.
+type memberState struct {
+	calls    map[*memberCall]struct{} // Those in flight.
+	raftTerm uint64                   // The highest in its responses, or 0.
+	// hasTimedOut says that a call has timed out when timeoutBytes had arrived from the member.
+	hasTimedOut  bool
+	timeoutBytes int64
+}
+
+type memberCall struct {
+	isTransaction bool
+	cancel        context.CancelCauseFunc
+}
+
+// trackCall returns a context for a call to member, and the function that ends the call.
+func (s *Store) trackCall(ctx context.Context, member int, isTransaction bool) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	call, state := &memberCall{isTransaction: isTransaction, cancel: cancel}, &s.memberStates[member]
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if state.calls == nil {
+		state.calls = map[*memberCall]struct{}{}
+	}
+	state.calls[call] = struct{}{}
+	return ctx, func() {
+		cancel(nil)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(state.calls, call)
+	}
+}
+
+// recordRaftTerm ends the transactions that member can have forwarded to a former leader. etcd would leave them waiting for 7 s.
+func (s *Store) recordRaftTerm(member int, raftTerm uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state := &s.memberStates[member]
+	if state.raftTerm != 0 && raftTerm > state.raftTerm {
+		for call := range state.calls {
+			if call.isTransaction {
+				call.cancel(errLeaderChanged)
+			}
+		}
+	}
+	state.raftTerm = max(state.raftTerm, raftTerm)
+}
+
+// cancelCallsToSilentMembers ends all calls to the members that have sent nothing since a timeout. answering has just answered a probe.
+func (s *Store) cancelCallsToSilentMembers(answering int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for member, state := range s.memberStates {
+		if member != answering && state.hasTimedOut && state.timeoutBytes == s.meter.GetReceivedBytes(s.addresses[member]) {
+			for call := range state.calls {
+				call.cancel(errMemberSilent)
+			}
+		}
+	}
+}
+
+// callMember runs call on the member in use. Its timeout includes extraTime, and starts again while the
+// member keeps sending, because the response can be large, or queued behind a large one. etcd ends a call that hangs.
+func callMember[T any](ctx context.Context, s *Store, extraTime time.Duration, attempt int, call func(ctx context.Context, member int) (T, error)) (T, error) {
+	member, timeout := s.chooseMember(ctx, extraTime, attempt)
+	_, isTransaction := any(*new(T)).([]registry.Result)
+	callContext, endCall := s.trackCall(ctx, member, isTransaction)
+	defer endCall()
+	callContext, cancel := s.meter.WithIdleTimeout(clientv3.WithRequireLeader(callContext), s.addresses[member], timeout)
+	defer cancel()
+	start := time.Now()
+	response, err := call(callContext, member)
+	if err != nil && callContext.Err() != nil {
+		err = context.Cause(callContext)
+	}
+	// A member reports its status without a quorum or a working disk.
+	if _, isStatus := any(response).(*etcdserverpb.StatusResponse); err == nil && !isStatus {
+		s.isUnreachable.Store(false)
+	}
+	return response, s.recordAttempt(ctx, member, min(time.Since(start), timeout), err)
+}
+
+func (s *Store) isMemberUnconfirmed() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(s.succeededAt) > probeAfterIdle
+}
+
+// skipUnresponsiveMembers moves on to the next member that answers at all. During an election every member fails
+// in turn, and a retry would otherwise return to the dead or frozen leader with a longer timeout. Without a budget for
+// its probe, a member is used unprobed.
+// The calls of all groups share one search.
+func (s *Store) skipUnresponsiveMembers(ctx context.Context) {
+	s.mutex.Lock()
+	first, timeout := s.member, probeTimeout+s.latency
+	s.mutex.Unlock()
+	select {
+	case <-s.searches.DoChan(strconv.Itoa(first), func() (any, error) { s.probeMembers(first, timeout); return nil, nil }):
+	case <-ctx.Done():
+	}
+}
+
+func (s *Store) probeMembers(first int, timeout time.Duration) {
+	for offset := range s.members {
+		member := (first + offset) % len(s.members)
+		if !s.allowProbe(member) {
+			s.replaceMember(first, member)
+			return
+		}
+		probeContext, cancel := context.WithTimeout(s.client.Ctx(), timeout)
+		response, err := s.members[member].Get(probeContext, GetClusterPrefix(s.cluster), clientv3.WithSerializable())
+		if cancel(); err == nil {
+			s.replaceMember(first, member)
+			s.recordRaftTerm(member, response.Header.GetRaftTerm())
+			s.cancelCallsToSilentMembers(member)
+			return
+		}
+	}
+}
+
+// replaceMember has no effect if another request has already left previous.
+func (s *Store) replaceMember(previous, member int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.member == previous {
+		s.member = member
+	}
+}
+
+func (s *Store) chooseMember(ctx context.Context, extraTime time.Duration, attempt int) (member int, timeout time.Duration) {
+	if attempt > 0 || s.isMemberUnconfirmed() {
+		s.skipUnresponsiveMembers(ctx)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	timeout = max(minTimeout, latencyFactor*s.latency) + extraTime
+	return s.member, min(timeout+timeout*time.Duration(min(attempt, maxAttempt))/2, maxTimeout)
+}
+
+// recordAttempt updates the latency or leaves the member that has failed. It returns err with its context.
+func (s *Store) recordAttempt(ctx context.Context, member int, latency time.Duration, err error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if latency >= minTimeout {
+		s.delayedAt = time.Now()
+	}
+	if err == nil {
+		s.latency += (latency - s.latency) / 8
+		if member == s.member {
+			s.succeededAt = time.Now()
+		}
+		return nil
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		s.memberStates[member].hasTimedOut, s.memberStates[member].timeoutBytes = true, s.meter.GetReceivedBytes(s.addresses[member])
+	}
+	if s.member == member && !errors.Is(ctx.Err(), context.Canceled) && !errors.Is(err, errLeaderChanged) {
+		s.member, s.succeededAt = (member+1)%len(s.members), time.Time{}
+	}
+	if errors.Is(err, rpctypes.ErrNoSpace) {
+		return fmt.Errorf("etcd has raised its NOSPACE alarm: compact and defragment it, then disarm the alarm: %w", err)
+	}
+	return fmt.Errorf("etcd at %s: %w", s.client.Endpoints()[member], err)
+}

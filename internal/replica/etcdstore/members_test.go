@@ -1,0 +1,77 @@
+package etcdstore_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/traffic"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
+	"lodestone.example/lodestone.git/internal/replica/etcdstore"
+)
+
+// fakeMember answers reads at once, and no transaction.
+type fakeMember struct {
+	etcdserverpb.UnimplementedKVServer
+	raftTerm     atomic.Uint64
+	transactions chan struct{} // Receives a value for each one.
+}
+
+func (m *fakeMember) Range(context.Context, *etcdserverpb.RangeRequest) (*etcdserverpb.RangeResponse, error) {
+	return &etcdserverpb.RangeResponse{Header: &etcdserverpb.ResponseHeader{RaftTerm: m.raftTerm.Load()}}, nil
+}
+
+func (m *fakeMember) Txn(ctx context.Context, _ *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
+	m.transactions <- struct{}{}
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+// startLostTransaction returns a store of two members, and the result of a transaction that the one in use has received.
+func startLostTransaction(t *testing.T) (store *etcdstore.Store, member *fakeMember, result <-chan error) {
+	t.Helper()
+	member = &fakeMember{transactions: make(chan struct{}, 1)}
+	member.raftTerm.Store(1)
+	var endpoints []string
+	for range 2 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		server := grpc.NewServer()
+		t.Cleanup(server.Stop)
+		etcdserverpb.RegisterKVServer(server, member)
+		go func() { _ = server.Serve(listener) }()
+		endpoints = append(endpoints, listener.Addr().String())
+	}
+	// The meter sees no traffic, so every member is silent.
+	client, err := clientv3.New(clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop(), Context: traffic.NewContext(t.Context(), &traffic.Meter{})})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	store = openStore(t, client)
+	results := make(chan error, 1)
+	go func() { results <- store.SendWithoutTimeout(t.Context()) }()
+	<-member.transactions
+	return store, member, results
+}
+
+func TestNewRaftTermEndsTransactionInFlight(t *testing.T) {
+	store, member, result := startLostTransaction(t)
+	member.raftTerm.Store(2)
+	store.ProbeMembers()
+	require.Contains(t, fmt.Sprint(<-result), "changed its leader")
+}
+
+func TestAnswerOfOtherMemberEndsCallsToSilentOne(t *testing.T) {
+	store, _, result := startLostTransaction(t)
+	_, err := store.Execute(t.Context(), testGroup, &registry.Transaction{Purpose: registry.PurposeRead}, 0)
+	require.Contains(t, fmt.Sprint(err), "deadline exceeded")
+	store.ProbeMembers()
+	require.Contains(t, fmt.Sprint(<-result), "is silent")
+}
