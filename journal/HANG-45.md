@@ -15,13 +15,15 @@ must therefore be erased, and a retired coordinator with an empty directory stil
 
 **Cost.** Each start first requests the member lists of the peers. A peer that does not answer delays it by up to 1 s.
 
-**Still open.** The check cannot help a member that was paused or partitioned during the founding, or that starts while it reaches no majority of other members.
+**What the check left open.** It cannot help a member that was paused or partitioned during the founding, or that starts while it reaches no majority of other members.
 It cannot wait for one, because the ordinary restart of two of three members would then never end. Only distinct IDs exclude it. Two designs were rejected on paper, and not built:
 
 - A random token for each founding. The founders must agree on it before Raft runs. Two that choose differently both have a log, and never form a quorum.
 - The new ensemble removes and adds each member that has not started. That also removes a founder that is merely late, and undoes the fix of [HANG-27](HANG-27.md).
 
 The check also misses a member that has started in the new ensemble and returns with its old log, as after a remount, because the list has its client URLs. In an independent test, either all inserts
-stopped and `status` blamed the disks of the intact members, or the old keys replaced those of all three. Row counts were exact after "Ensemble lost" of the runbook. No fix was attempted.
+stopped and `status` blamed the disks of the intact members, or the old keys replaced those of all three. Row counts were exact after "Ensemble lost" of the runbook. 
 
-**Tests.** `TestOldCoordinatorJoinsNewEnsembleWithoutItsLog`. `TestExpectedFailureNewEnsembleReusesClusterID` shows the cause of the open part. Its effect depends on the timing of elections.
+**Second fix.** [Each ensemble has its own identity](ensemble-identity.md). Open are ensembles with equal tokens, and a retired coordinator whose successor is down.
+
+**Tests.** `TestOldCoordinatorJoinsNewEnsembleWithoutItsLog`. `TestPausedCoordinatorJoinsNewEnsemble`, `TestRemountedCoordinatorJoinsNewEnsemble` and `TestRetiredCoordinatorDoesNotDisplaceItsSuccessor` cover the second fix.

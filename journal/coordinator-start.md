@@ -17,7 +17,7 @@ Time until five members are ready, alternating runs on a shared 32-core VM:
 | Start at once | 219, 1,299, 3,105, 219, 2,130 |
 | A member with an empty directory waits 75 ms times its index | 403, 404, 458, 435, 377 |
 
-The offset is kept. It costs 0.2 s in the best case and nothing on a restart.
+The offset was kept until the process [answered on its peer port throughout](ensemble-identity.md).
 
 ## A member that lost its disk
 

@@ -12,6 +12,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/etcdutl/v3/snapshot"
+	"go.uber.org/zap"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
@@ -185,9 +187,18 @@ func TestCoordinatorWithOtherValueIsDivergent(t *testing.T) {
 		saveSnapshot(value)
 	}
 	cluster.KillCoordinators()
+	var peerURLs, entries []string
+	for index, member := range cluster.Config.Coordinators {
+		peerURLs = append(peerURLs, "http://"+config.JoinAddress(member.Host, member.PeerPort))
+		entries = append(entries, member.Name+"="+peerURLs[index])
+	}
 	for index, name := range []string{"first", "first", "second"} {
 		member := cluster.Coordinators[index]
-		require.NoError(t, errors.Join(member.Erase(), coordinator.RestoreSnapshot(cluster.Config, member.Name, filepath.Join(directory, name), member.DataDirectory, 0)))
+		// Unlike `coordinator restore-snapshot`, etcdutl gives different snapshots the same IDs.
+		require.NoError(t, errors.Join(member.Erase(), snapshot.NewV3(zap.NewNop()).Restore(snapshot.RestoreConfig{
+			SnapshotPath: filepath.Join(directory, name), Name: member.Name, OutputDataDir: member.DataDirectory,
+			PeerURLs: peerURLs[index : index+1], InitialCluster: strings.Join(entries, ","),
+		})))
 	}
 	require.NoError(t, cluster.StartCoordinators(ctx))
 	registry, err := cluster.ConnectRegistry()

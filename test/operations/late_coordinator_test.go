@@ -33,17 +33,6 @@ func startTwoFounders(t *testing.T) (*clustertest.Cluster, []*localcluster.Coord
 	return cluster, members
 }
 
-func launchWithoutQuorum(t *testing.T, member *localcluster.Coordinator) {
-	t.Helper()
-	launchWithoutMajority(t, member)
-	clustertest.WaitUntil(t, member.Name+" reports the missing quorum", func() error {
-		if line := member.ReadLogTail(1); !strings.Contains(line, "the ensemble has no quorum") {
-			return errors.New(line)
-		}
-		return nil
-	})
-}
-
 func TestLateCoordinatorCompletesQuorum(t *testing.T) {
 	t.Parallel()
 	cluster, members := startTwoFounders(t)
@@ -53,11 +42,12 @@ func TestLateCoordinatorCompletesQuorum(t *testing.T) {
 	requireKeyOnEveryMember(t, cluster) // Restarts the second member.
 }
 
-// The third member has never voted in this ensemble, so it is correct to form a quorum with the second.
-func TestExpectedFailureLateCoordinatorDoesNotCompleteQuorum(t *testing.T) {
+// The witness of the third member is down, so the second founds a new ensemble with it. The keys survive, and the first joins later.
+func TestLateCoordinatorCompletesQuorumWithoutWitness(t *testing.T) {
 	t.Parallel()
 	cluster, members := startTwoFounders(t)
 	members[0].Kill()
-	launchWithoutQuorum(t, members[2])
+	require.NoError(t, members[2].Launch())
+	requireKeyOnMembers(t, members[2:])
 	requireKeyOnEveryMember(t, cluster) // Restarts the first member.
 }

@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
@@ -81,7 +80,7 @@ func TestStatusPageInBrowser(t *testing.T) {
 	}
 }
 
-func TestCoordinatorsOfDifferentSnapshotsAreCritical(t *testing.T) {
+func TestCoordinatorsOfDifferentSnapshotsConverge(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{Coordinators: 3, Restore: config.RestoreManual})
 	older, newer := filepath.Join(t.TempDir(), "older.db"), filepath.Join(t.TempDir(), "newer.db")
@@ -96,9 +95,11 @@ func TestCoordinatorsOfDifferentSnapshotsAreCritical(t *testing.T) {
 			"--config", f.ConfigPath, "--name", member.Name, "--data-dir", member.DataDirectory), 0)
 	}
 	require.NoError(t, f.StartCoordinators(t.Context()))
-	f.waitForStatus("the divergence is reported", func(status admin.ClusterStatus) bool {
-		return slices.ContainsFunc(status.Problems, func(p admin.Problem) bool { return strings.Contains(p.Description, "other data than its peers") })
-	})
+	requireExit(t, f.runCommand("restore"), 0)
+	f.waitForHealth(admin.Healthy) // A divergent member would be critical.
+	if paths, _ := filepath.Glob(filepath.Join(f.Coordinators[1].DataDirectory, "member.orphaned-*")); len(paths) != 1 {
+		t.Errorf("c2 has the orphaned directories %v, expected that of the older snapshot", paths)
+	}
 }
 
 func TestGaugesFollowFailedCoordinators(t *testing.T) {

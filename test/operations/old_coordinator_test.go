@@ -3,14 +3,20 @@ package operations
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/config/coordinator"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
@@ -73,11 +79,7 @@ func TestOldCoordinatorJoinsNewEnsembleWithoutItsLog(t *testing.T) {
 			t.Parallel()
 			cluster := replaceEnsembleWithoutMember(t, usesSnapshot)
 			requireKeyOnEveryMember(t, cluster)
-			for _, member := range cluster.Coordinators {
-				if hasOldEnsembleKey(t, member) {
-					t.Fatalf("%s has the key %s of the old ensemble", member.Name, oldEnsembleKey)
-				}
-			}
+			requireOnlyNewEnsemble(t, cluster)
 			paths, err := filepath.Glob(filepath.Join(cluster.Coordinators[2].DataDirectory, "member.orphaned-*", "wal"))
 			if err != nil || len(paths) != 1 {
 				t.Fatalf("retained logs %v, error %v, expected 1 log", paths, err)
@@ -86,24 +88,84 @@ func TestOldCoordinatorJoinsNewEnsembleWithoutItsLog(t *testing.T) {
 	}
 }
 
-// Only the cluster ID can exclude a member of the old ensemble that was paused or partitioned, and never restarts.
-// What its Raft messages then cause depends on the timing of the elections.
-func TestExpectedFailureNewEnsembleReusesClusterID(t *testing.T) {
+// requireOnlyNewEnsemble waits until every member has left the ensemble that had oldEnsembleKey.
+func requireOnlyNewEnsemble(t *testing.T, cluster *clustertest.Cluster) {
+	t.Helper()
+	requireKeyOnMembers(t, cluster.Coordinators)
+	for _, member := range cluster.Coordinators {
+		if hasOldEnsembleKey(t, member) {
+			t.Fatalf("%s has the key %s of the old ensemble", member.Name, oldEnsembleKey)
+		}
+	}
+}
+
+func TestPausedCoordinatorJoinsNewEnsemble(t *testing.T) {
+	t.Parallel()
+	for name, isSecure := range map[string]bool{"plaintext": false, "TLS": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startEnsemble(t, localcluster.Options{Coordinators: 3, Secure: isSecure})
+			founders, old := cluster.Coordinators[:2], cluster.Coordinators[2]
+			readClusterID := func(member *localcluster.Coordinator) (clusterID uint64) {
+				registry, err := cluster.ConnectRegistry()
+				require.NoError(t, err)
+				defer registry.Close()
+				registry.SetEndpoints(slices.DeleteFunc(registry.Endpoints(), func(endpoint string) bool { return !strings.HasSuffix(endpoint, member.Endpoint) })...)
+				clustertest.WaitUntil(t, member.Name+" has a quorum", func() error {
+					ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+					defer cancel()
+					response, err := registry.Put(ctx, ensembleTestKey, "value")
+					if err == nil {
+						clusterID = response.Header.ClusterId
+					}
+					return err
+				})
+				return clusterID
+			}
+			oldID := readClusterID(old)
+			require.NoError(t, errors.Join(old.Pause(), founders[0].Erase(), founders[1].Erase(), founders[0].Launch(), founders[1].Launch()))
+			newID := readClusterID(founders[0])
+			require.NoError(t, old.Resume())
+			if actualID := readClusterID(old); actualID != newID || newID == oldID {
+				t.Fatalf("the paused member has the cluster ID %x, the founders %x, and the old ensemble had %x", actualID, newID, oldID)
+			}
+		})
+	}
+}
+
+// The member has started in the new ensemble, as with its volume unmounted, and then gets its old log back.
+func TestRemountedCoordinatorJoinsNewEnsemble(t *testing.T) {
+	t.Parallel()
+	cluster := replaceEnsembleWithoutMember(t, false)
+	old, volume := cluster.Coordinators[2], filepath.Join(t.TempDir(), "volume")
+	require.NoError(t, os.Rename(old.DataDirectory, volume))
+	requireKeyOnEveryMember(t, cluster)
+	require.NoError(t, errors.Join(old.Erase(), os.RemoveAll(old.DataDirectory), os.Rename(volume, old.DataDirectory), old.Launch()))
+	requireOnlyNewEnsemble(t, cluster)
+}
+
+// The cluster file of the retired coordinator has another address for c3 than the ensemble.
+func TestRetiredCoordinatorDoesNotDisplaceItsSuccessor(t *testing.T) {
 	t.Parallel()
 	cluster := startEnsemble(t, localcluster.Options{Coordinators: 3})
-	readClusterID := func() (clusterID uint64) {
-		retryOnMember(t, cluster.Coordinators[0], func(ctx context.Context, registry *clientv3.Client) error {
-			response, err := registry.MemberList(ctx)
-			if err == nil {
-				clusterID = response.Header.ClusterId
-			}
-			return err
-		})
-		return clusterID
-	}
-	oldID := readClusterID()
-	require.NoError(t, cluster.EraseCoordinators(t.Context()))
-	if newID := readClusterID(); newID != oldID {
-		t.Fatalf("the cluster ID has changed from %x to %x: HANG-45 is fixed, so update this test and README.md", oldID, newID)
-	}
+	retired, err := config.Load(cluster.ConfigPath)
+	require.NoError(t, err)
+	require.NoError(t, cluster.ReservePorts(&retired.Coordinators[2].ClientPort, &retired.Coordinators[2].PeerPort))
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	require.NoError(t, err)
+	defer log.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	directory, result := t.TempDir(), make(chan error, 1)
+	go func() {
+		result <- coordinator.Run(ctx, retired, "c3", directory, slog.New(slog.NewTextHandler(log, nil)))
+	}()
+	clustertest.WaitUntil(t, "the retired coordinator names its successor", func() error {
+		if text, _ := os.ReadFile(log.Name()); !strings.Contains(string(text), "the cluster file lacks it") {
+			return errors.New(string(text))
+		}
+		return nil
+	})
+	cancel()
+	require.NoError(t, <-result)
+	requireKeyOnMembers(t, cluster.Coordinators)
 }

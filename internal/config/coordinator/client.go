@@ -2,7 +2,11 @@ package coordinator
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
+	"io"
+	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -114,23 +118,44 @@ const RestoreRevisionBump = 1_000_000_000
 
 // RestoreSnapshot creates the data directory of the named member from the snapshot at path, as
 // `etcdutl snapshot restore` does. The directory must be absent or empty. revisionBump is added to the revision.
+// The token is a digest of the file, so only the members that restore the same snapshot form an ensemble.
 func RestoreSnapshot(cluster *config.Config, name, path, dataDirectory string, revisionBump uint64) error {
 	member, err := cluster.FindCoordinator(name)
 	if err != nil {
 		return err
 	}
-	err = snapshot.NewV3(zap.NewNop()).Restore(snapshot.RestoreConfig{
-		SnapshotPath:        path,
-		Name:                name,
-		OutputDataDir:       dataDirectory,
-		PeerURLs:            []string{formatPeerURL(cluster, member)},
-		InitialCluster:      formatInitialCluster(cluster),
-		InitialClusterToken: cluster.ClusterName,
-		RevisionBump:        revisionBump,
-		MarkCompacted:       revisionBump > 0,
-	})
+	file, err := os.Open(path)
 	if err != nil {
-		return fmt.Errorf("restore snapshot %s into %s: %w", path, dataDirectory, err)
+		return err
 	}
-	return syncDirectories(dataDirectory)
+	defer file.Close()
+	digest := sha256.New()
+	if _, err := io.Copy(digest, file); err != nil {
+		return err
+	}
+	settings := buildRestoreSettings(cluster, member, path, dataDirectory, revisionBump)
+	settings.InitialClusterToken = hex.EncodeToString(digest.Sum(nil))
+	if err := restoreDirectory(settings); err != nil {
+		return err
+	}
+	return durable.WriteLocalFile(getTokenPath(dataDirectory), []byte(settings.InitialClusterToken), 0o600)
+}
+
+func buildRestoreSettings(cluster *config.Config, member config.Coordinator, path, dataDirectory string, revisionBump uint64) snapshot.RestoreConfig {
+	return snapshot.RestoreConfig{
+		SnapshotPath:   path,
+		Name:           member.Name,
+		OutputDataDir:  dataDirectory,
+		PeerURLs:       []string{formatPeerURL(cluster, member)},
+		InitialCluster: formatInitialCluster(cluster),
+		RevisionBump:   revisionBump,
+		MarkCompacted:  revisionBump > 0,
+	}
+}
+
+func restoreDirectory(settings snapshot.RestoreConfig) error {
+	if err := snapshot.NewV3(zap.NewNop()).Restore(settings); err != nil {
+		return fmt.Errorf("restore snapshot %s into %s: %w", settings.SnapshotPath, settings.OutputDataDir, err)
+	}
+	return syncDirectories(settings.OutputDataDir)
 }

@@ -15,6 +15,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -23,6 +24,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/config/auth"
+	"lodestone.example/lodestone.git/internal/foundation/durable"
 )
 
 const (
@@ -44,19 +46,74 @@ const (
 
 // Run serves as the named member until ctx ends. A member with an empty dataDirectory replaces its
 // former self in an existing ensemble, or founds a new one with a majority of empty members. It waits until it knows which.
+// A member of an earlier ensemble sets its log aside, and joins the present one.
 func Run(ctx context.Context, cluster *config.Config, name, dataDirectory string, logger *slog.Logger) error {
 	member, err := cluster.FindCoordinator(name)
 	if err != nil {
 		return err
 	}
-	gate := newRequestGate()
-	server, err := startServer(ctx, cluster, member, dataDirectory, gate, logger)
-	if errors.Is(err, context.Canceled) {
-		return nil
-	} else if err != nil {
+	p, err := newProcess(cluster, member, dataDirectory, logger)
+	if err != nil {
 		return fmt.Errorf("start coordinator %s in %s: %w", name, dataDirectory, err)
 	}
-	defer stopServer(server, gate)
+	defer p.peerServer.server.Close()
+	for err == nil && ctx.Err() == nil {
+		err = p.runMember(ctx)
+	}
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+// process is a running coordinator, across the ensembles that it belongs to.
+type process struct {
+	dataDirectory string
+	logger        *slog.Logger
+	peers         *peerClient
+	peerServer    *peerServer
+}
+
+// newProcess opens the peer port.
+func newProcess(cluster *config.Config, member config.Coordinator, dataDirectory string, logger *slog.Logger) (*process, error) {
+	settings, err := buildSettings(cluster, member, dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	p := &process{dataDirectory: dataDirectory, logger: logger}
+	if p.peers, err = newPeerClient(cluster, member); err != nil {
+		return nil, err
+	}
+	p.peerServer, err = startPeerServer(settings, logger)
+	return p, err
+}
+
+// runMember returns nil when ctx has ended, or the member has left its ensemble.
+func (p *process) runMember(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	gate, cluster, member := newRequestGate(), p.peers.cluster, p.peers.member
+	server, err := p.startServer(ctx, gate)
+	if err != nil {
+		return fmt.Errorf("start coordinator %s in %s: %w", member.Name, p.dataDirectory, err)
+	}
+	reason, err := p.serveUntilDeparture(ctx, server)
+	stopServer(server, gate)
+	if reason == noDeparture {
+		return err
+	}
+	p.peerServer.serveUnavailable()
+	server.Close()
+	if reason == foundFromOwnKeys {
+		return foundFromDatabase(cluster, member, p.dataDirectory, p.logger)
+	}
+	return setLogAside(p.dataDirectory, p.logger)
+}
+
+func (p *process) serveUntilDeparture(ctx context.Context, server *embed.Etcd) (departure, error) {
+	name, logger := p.peers.member.Name, p.logger
+	departures := make(chan departure, 1)
+	go func() { departures <- waitForDeparture(ctx, p.peers, server.Server) }()
 	maintenanceTimer := time.NewTimer(getMaintenanceDelay())
 	defer maintenanceTimer.Stop()
 	ready := server.Server.ReadyNotify()
@@ -64,69 +121,80 @@ func Run(ctx context.Context, cluster *config.Config, name, dataDirectory string
 		select {
 		case <-ready:
 			ready = nil
-			logger.Info("coordinator is ready", "endpoint", formatClientURL(cluster, member))
+			logger.Info("coordinator is ready", "endpoint", formatClientURL(p.peers.cluster, p.peers.member))
 		case <-server.Server.LeaderChangedNotify():
 			logger.Info("etcd has a new leader", "is_own", server.Server.Leader() == server.Server.MemberID())
 		case <-maintenanceTimer.C:
 			reclaimSpace(ctx, server.Server, logger)
 			maintenanceTimer.Reset(getMaintenanceDelay())
 		case err := <-server.Err():
-			return fmt.Errorf("coordinator %s: %w", name, err)
+			return noDeparture, fmt.Errorf("coordinator %s: %w", name, err)
 		case <-server.Server.StopNotify():
-			return fmt.Errorf("coordinator %s: etcd has stopped; its log has the reason", name)
-		case <-ctx.Done():
-			return nil
+			return noDeparture, fmt.Errorf("coordinator %s: etcd has stopped; its log has the reason", name)
+		case reason := <-departures:
+			return reason, nil
 		}
 	}
 }
 
-func startServer(ctx context.Context, cluster *config.Config, member config.Coordinator, dataDirectory string, gate *requestGate, logger *slog.Logger) (*embed.Etcd, error) {
+func (p *process) startServer(ctx context.Context, gate *requestGate) (*embed.Etcd, error) {
 	var detector stallDetector
 	for attempt := 1; ; attempt++ {
-		settings, err := buildSettings(cluster, member, dataDirectory)
+		settings, err := buildSettings(p.peers.cluster, p.peers.member, p.dataDirectory)
 		if err != nil {
 			return nil, err
 		}
 		settings.GRPCAdditionalServerOptions = append(settings.GRPCAdditionalServerOptions, gate.getServerOptions()...)
 		settings.GRPCAdditionalServerOptions = append(settings.GRPCAdditionalServerOptions, grpc.ChainUnaryInterceptor(detector.interceptUnary))
-		addedID, err := prepareMember(ctx, cluster, member, settings, logger)
+		joinedID, err := p.prepareMember(ctx, settings)
 		if err != nil {
 			return nil, err
 		}
-		server, err := startEtcd(ctx, settings, addedID, logger)
+		token, err := readToken(p.dataDirectory)
+		if err != nil {
+			return nil, err
+		}
+		server, err := startEtcd(ctx, settings, joinedID, p.logger)
 		if err == nil {
+			p.peerServer.setHandler(token, etcdhttp.NewPeerHandler(server.GetLogger(), server.Server).ServeHTTP)
 			go detector.runProbes(ctx, server.Server)
 			return server, nil
 		} else if settings.IsNewCluster() || attempt == maxJoinAttemptCount {
 			return nil, err
 		}
-		logger.Warn("joining the ensemble has failed", "attempt", attempt, "error", err)
+		p.logger.Warn("joining the ensemble has failed", "attempt", attempt, "error", err)
 	}
 }
 
-// prepareMember holds the peer port while it runs, so that a second process cannot change the directory of a running one.
-// addedID is 0 unless the member has replaced its former self.
-func prepareMember(ctx context.Context, cluster *config.Config, member config.Coordinator, settings *embed.Config, logger *slog.Logger) (addedID uint64, err error) {
-	listener, err := openPeerListener(settings, logger)
-	if err != nil {
+// prepareMember returns 0, or the ID under which a member without a log joins an ensemble.
+func (p *process) prepareMember(ctx context.Context, settings *embed.Config) (joinedID uint64, err error) {
+	directory := p.dataDirectory
+	if err := bindAddress(directory, config.JoinAddress(p.peers.member.Host, p.peers.member.PeerPort)); err != nil {
 		return 0, err
 	}
-	defer listener.Close()
-	if err := bindAddress(settings.Dir, config.JoinAddress(member.Host, member.PeerPort)); err != nil {
+	if err := errors.Join(recoverDirectory(directory, p.logger), syncDirectories(directory)); err != nil {
 		return 0, err
 	}
-	if err := errors.Join(recoverDirectory(settings.Dir, logger), syncDirectories(settings.Dir)); err != nil {
+	if hasLog(directory) {
+		if isForeign, err := hasForeignLog(ctx, p.peers, directory, p.logger); err != nil || !isForeign {
+			return 0, err
+		}
+		if err := errors.Join(setLogAside(directory, p.logger), syncDirectories(directory)); err != nil {
+			return 0, err
+		}
+	}
+	p.peerServer.serveEmptyState("")
+	if joinedID, err = rejoinEnsemble(ctx, p.peers, settings, p.logger); err != nil {
 		return 0, err
 	}
-	stopServing := serveEmptyState(listener, !hasLog(settings.Dir))
-	defer stopServing()
-	if hasLog(settings.Dir) {
-		return replaceForeignLog(ctx, cluster, member, settings, logger)
+	token := ""
+	if joinedID == 0 {
+		token = settings.InitialClusterToken
+		p.peerServer.serveEmptyState(token)
+	} else {
+		p.peerServer.serveUnavailable()
 	}
-	if addedID, err = rejoinEnsemble(ctx, cluster, member, settings, logger); err != nil {
-		return 0, err
-	}
-	return addedID, renameOrphanedDatabase(settings.Dir)
+	return joinedID, errors.Join(durable.WriteLocalFile(getTokenPath(directory), []byte(token), 0o600), renameOrphanedDatabase(directory))
 }
 
 // startWithMemberID is embed.StartEtcd, which takes the ID of a joining member from the first peer that answers. A lagging peer
@@ -142,7 +210,7 @@ func startWithMemberID(settings *embed.Config, expectedID uint64) (*embed.Etcd, 
 }
 
 // stopServer skips etcd's own shutdown of the listeners, which waits 6 s for the clients' open watches.
-// The process exits after Run.
+// The process exits after Run, so only a departure needs it.
 func stopServer(server *embed.Etcd, gate *requestGate) {
 	transferred := make(chan struct{})
 	go func() {

@@ -33,7 +33,10 @@ func runMember(t *testing.T, directory string, use func(context.Context, *etcdse
 	member.ClientPort, member.PeerPort = 0, 0 // The kernel chooses them.
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	server, err := startServer(ctx, cluster, *member, directory, newRequestGate(), slog.New(slog.DiscardHandler))
+	p, err := newProcess(cluster, *member, directory, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer p.peerServer.server.Close()
+	server, err := p.startServer(ctx, newRequestGate())
 	require.NoError(t, err)
 	defer server.Close()
 	select {

@@ -8,53 +8,42 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.uber.org/zap"
 
 	"lodestone.example/lodestone.git/internal/config"
-	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
 
-// foundingTimeout covers the time in which a founder answers neither as an empty member nor as etcd.
+// foundingTimeout covers a restart of a founder.
 const foundingTimeout = 5 * time.Second
 
-// replaceForeignLog makes a member whose log is from an earlier ensemble join as a new one, and returns its new ID. It returns
-// 0 if the member keeps its log. Raft would accept a foreign log, because every ensemble of a cluster has the same IDs.
+// hasForeignLog reports whether the member's log is from an earlier ensemble with the same IDs, which Raft would accept.
+// Two restores of one snapshot have the same IDs, and so can two ensembles from etcdutl or 76083bc.
 //
 // A member commits its client URLs at its first start. If it has applied that entry, and a linearizable member list lacks
 // them, the ensemble has another history. That list is awaited only while a majority does not know of the start, so
 // a member that the quorum needs never waits for it.
-func replaceForeignLog(ctx context.Context, cluster *config.Config, member config.Coordinator, settings *embed.Config, logger *slog.Logger) (addedID uint64, err error) {
-	client, peerURLs, err := buildPeerClient(cluster, member)
-	if err != nil {
-		return 0, err
-	}
+func hasForeignLog(ctx context.Context, peers *peerClient, dataDirectory string, logger *slog.Logger) (bool, error) {
+	cluster, member := peers.cluster, peers.member
 	isUnknownToMajority := func() bool {
-		return countPeersWithoutStart(ctx, client, peerURLs, member.Name) > len(cluster.Coordinators)/2
+		unaware := slices.DeleteFunc(peers.fetchMemberLists(ctx), func(peer *peerState) bool { return peer.knowsStartOf(member.Name) })
+		return len(unaware) > len(cluster.Coordinators)/2
 	}
-	if !isUnknownToMajority() || !hasAppliedOwnStart(settings.Dir, member.Name) {
-		return 0, nil
+	if !isUnknownToMajority() || !hasAppliedOwnStart(dataDirectory, member.Name) {
+		return false, nil
 	}
-	isForeign, warningTime := false, time.Now()
-	for unknownTime := time.Now(); isForeign || time.Since(unknownTime) < foundingTimeout; {
-		if !isForeign {
-			if isForeign, err = isUnknownToEnsemble(ctx, cluster, member); err == nil && !isForeign {
-				break
-			}
-		}
-		if isForeign {
-			if addedID, err = replaceMember(ctx, cluster, member, settings, func() []*peerState { return fetchPeerStates(ctx, client, peerURLs) }); err == nil {
-				return addedID, renameForeignMember(settings.Dir, addedID, logger)
-			}
+	warningTime := time.Now()
+	for unknownTime := time.Now(); time.Since(unknownTime) < foundingTimeout; {
+		isForeign, err := isUnknownToEnsemble(ctx, cluster, member)
+		if err == nil {
+			return isForeign, nil
 		}
 		if !wait.Sleep(ctx, rejoinRetryInterval) {
-			return 0, ctx.Err()
+			return false, ctx.Err()
 		}
 		if time.Since(warningTime) > rejoinWarningInterval {
 			warningTime = time.Now()
@@ -64,7 +53,7 @@ func replaceForeignLog(ctx context.Context, cluster *config.Config, member confi
 			unknownTime = time.Now()
 		}
 	}
-	return 0, nil
+	return false, nil
 }
 
 // hasAppliedOwnStart reports whether the database in dataDirectory has client URLs for the member called name.
@@ -104,17 +93,4 @@ func isUnknownToEnsemble(ctx context.Context, cluster *config.Config, member con
 	peerURL := formatPeerURL(cluster, member)
 	hasPeerURL := func(record *etcdserverpb.Member) bool { return slices.Contains(record.PeerURLs, peerURL) }
 	return slices.ContainsFunc(list.Members, hasPeerURL) && !slices.ContainsFunc(list.Members, hasStarted), nil
-}
-
-// renameForeignMember keeps the old log and database beside an empty member directory. addedID makes the name unique.
-func renameForeignMember(dataDirectory string, addedID uint64, logger *slog.Logger) error {
-	path := fmt.Sprintf("%s.orphaned-%x", datadir.ToMemberDir(dataDirectory), addedID)
-	logger.Warn("the log is from an earlier ensemble; joining the running one as a new member", "old_data_path", path)
-	if err := os.Rename(datadir.ToMemberDir(dataDirectory), path); err != nil {
-		return err
-	}
-	if err := durable.SyncParent(vfs.Default, path); err != nil {
-		return err
-	}
-	return syncDirectories(dataDirectory)
 }

@@ -1,16 +1,14 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -26,8 +24,6 @@ const (
 	initialRevision      = 1 // That of an etcd without any write.
 )
 
-var errEmptyPeer = errors.New("the peer has an empty data directory")
-
 // memberRecord is an entry of the list that etcd serves at /members on its peer port.
 type memberRecord struct {
 	ID         uint64   `json:"id"`
@@ -36,126 +32,118 @@ type memberRecord struct {
 	ClientURLs []string `json:"clientURLs"` // Empty until the member has started.
 }
 
-// peerState is the response of another member. One with an empty directory has only peerURL.
+// peerState is the response of another member. One with an empty directory has neither members, revision nor clusterID.
 type peerState struct {
-	peerURL  string
-	members  []memberRecord
-	revision int64
+	name, peerURL string
+	members       []memberRecord
+	revision      int64
+	clusterID     string
+	token         string // See tokenHeader.
+	isReleased    bool   // It runs 76083bc.
 }
 
 // allowsFounding reports whether the member called name can start with an empty log under its founding ID. It must
 // not have voted, and the peer must have no keys: those of a restored snapshot are in no log entry.
 func (p *peerState) allowsFounding(name string) bool {
-	return p.revision == 0 || p.revision == initialRevision && p.findUnstartedID(name) != 0
+	return p.revision == 0 || p.revision == initialRevision && p.findUnstarted(name).ID != 0
 }
 
-// findUnstartedID returns the founding ID of the member called name if the peer lists it as never started, and otherwise 0.
-func (p *peerState) findUnstartedID(name string) uint64 {
+// findUnstarted returns the founding record of the member called name if the peer lists it as never started, and otherwise zero.
+func (p *peerState) findUnstarted(name string) memberRecord {
 	for _, record := range p.members {
-		if record.Name == name && len(record.ClientURLs) == 0 {
-			return record.ID
+		if listedName, _, _ := strings.Cut(record.Name, witnessSeparator); listedName == name && len(record.ClientURLs) == 0 {
+			return record
 		}
 	}
-	return 0
+	return memberRecord{}
 }
 
-// findWitness returns the peer with the lowest of peerURLs if it has keys, and no peer knows of a start of the member called name.
-// It is always the same peer, because any other can have been down since before that start.
-func findWitness(peers []*peerState, peerURLs []string, name string) (witness *peerState) {
-	for _, peer := range peers {
-		if peer.revision != 0 && peer.findUnstartedID(name) == 0 {
-			return nil
-		}
-		if peer.peerURL == slices.Min(peerURLs) && peer.revision > initialRevision {
-			witness = peer
-		}
-	}
-	return witness
+func (p *peerState) knowsStartOf(name string) bool {
+	return slices.ContainsFunc(p.members, func(record memberRecord) bool { return record.Name == name && len(record.ClientURLs) > 0 })
 }
 
-// serveEmptyState answers /members on the peer port with 204 if isEmpty is set, which fetchPeerJSON maps to errEmptyPeer, and
-// otherwise with 503, so that peers do not wait for a timeout. stop returns once the port is free.
-func serveEmptyState(listener net.Listener, isEmpty bool) (stop func()) {
-	statusCode := http.StatusServiceUnavailable
-	if isEmpty {
-		statusCode = http.StatusNoContent
-	}
-	routes := http.NewServeMux()
-	routes.HandleFunc("/members", func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(statusCode) })
-	server := &http.Server{Handler: routes, ReadTimeout: peerRequestTimeout}
-	stopped := startHTTPServer(server, listener)
-	return func() {
-		_ = server.Close()
-		<-stopped
-	}
+// peerClient asks the other coordinators on their peer ports.
+type peerClient struct {
+	cluster *config.Config
+	member  config.Coordinator
+	others  []config.Coordinator // In the order of their URLs.
+	client  *http.Client
 }
 
-// buildPeerClient returns a client for the peer ports, and the URLs of the coordinators other than member.
-func buildPeerClient(cluster *config.Config, member config.Coordinator) (*http.Client, []string, error) {
+func newPeerClient(cluster *config.Config, member config.Coordinator) (*peerClient, error) {
 	tlsConfig, err := cluster.LoadMemberTLS()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	client := &http.Client{Timeout: peerRequestTimeout, Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
-	var peerURLs []string
-	for _, other := range cluster.Coordinators {
-		if other != member {
-			peerURLs = append(peerURLs, formatPeerURL(cluster, other))
-		}
-	}
-	return client, peerURLs, nil
-}
-
-// countPeersWithoutStart returns how many of peerURLs answer, and know of no start of the member called name.
-func countPeersWithoutStart(ctx context.Context, client *http.Client, peerURLs []string, name string) int {
-	var peerCount atomic.Int64
-	wait.RunAll(len(peerURLs), len(peerURLs), func(index int) error {
-		var members []memberRecord
-		err := fetchPeerJSON(ctx, client, peerURLs[index]+"/members", &members)
-		hasStarted := slices.ContainsFunc(members, func(record memberRecord) bool { return record.Name == name && len(record.ClientURLs) > 0 })
-		if errors.Is(err, errEmptyPeer) || err == nil && !hasStarted {
-			peerCount.Add(1)
-		}
-		return err
+	others := slices.DeleteFunc(slices.Clone(cluster.Coordinators), func(other config.Coordinator) bool { return other == member })
+	slices.SortFunc(others, func(a, b config.Coordinator) int {
+		return strings.Compare(formatPeerURL(cluster, a), formatPeerURL(cluster, b))
 	})
-	return int(peerCount.Load())
+	client := &http.Client{Timeout: peerRequestTimeout, Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
+	return &peerClient{cluster: cluster, member: member, others: others, client: client}, nil
 }
 
-// fetchPeerStates returns the states of those of peerURLs that answer.
-func fetchPeerStates(ctx context.Context, client *http.Client, peerURLs []string) []*peerState {
-	states := make([]*peerState, len(peerURLs))
-	wait.RunAll(len(peerURLs), len(peerURLs), func(index int) error {
-		var members []memberRecord
-		var hash etcdserverpb.HashKVResponse
-		err := fetchPeerJSON(ctx, client, peerURLs[index]+"/members", &members)
-		if err == nil {
-			// A peer that has compacted initialRevision, or hashes for too long, has later revisions.
-			hash.Header = &etcdserverpb.ResponseHeader{Revision: initialRevision + 1}
-			_ = fetchPeerJSON(ctx, client, peerURLs[index]+etcdserver.PeerHashKVPath, &hash)
+// findWitness returns the member's witness if it has keys, and no peer of its ensemble knows of a start of the member. That is the peer
+// with the lowest URL, unless the member list names another. It is always the same, because any other can have been down since before that start.
+func (c *peerClient) findWitness(peers []*peerState) *peerState {
+	for _, peer := range peers {
+		_, witnessName, _ := strings.Cut(peer.findUnstarted(c.member.Name).Name, witnessSeparator)
+		hasSeenStart := func(other *peerState) bool {
+			return other.clusterID == peer.clusterID && other.findUnstarted(c.member.Name).ID == 0
 		}
-		if err == nil || errors.Is(err, errEmptyPeer) {
-			states[index] = &peerState{peerURL: peerURLs[index], members: members, revision: hash.GetHeader().GetRevision()}
+		if peer.name == cmp.Or(witnessName, c.others[0].Name) && peer.revision > initialRevision && !slices.ContainsFunc(peers, hasSeenStart) {
+			return peer
+		}
+	}
+	return nil
+}
+
+// fetchMemberLists returns the states, without their revisions, of the peers that answer.
+func (c *peerClient) fetchMemberLists(ctx context.Context) []*peerState {
+	states := make([]*peerState, len(c.others))
+	wait.RunAll(len(states), len(states), func(index int) error {
+		state := &peerState{name: c.others[index].Name, peerURL: formatPeerURL(c.cluster, c.others[index])}
+		header, err := c.fetchJSON(ctx, state.peerURL+"/members", &state.members)
+		if err == nil {
+			state.clusterID, state.token, state.isReleased = header.Get("X-Etcd-Cluster-ID"), header.Get(tokenHeader), header.Values(tokenHeader) == nil
+			states[index] = state
 		}
 		return err
 	})
 	return slices.DeleteFunc(states, func(state *peerState) bool { return state == nil })
 }
 
-func fetchPeerJSON(ctx context.Context, client *http.Client, url string, result any) error {
+// fetchStates returns the states of the peers that answer.
+func (c *peerClient) fetchStates(ctx context.Context) []*peerState {
+	states := c.fetchMemberLists(ctx)
+	wait.RunAll(len(states), len(states), func(index int) error {
+		if state := states[index]; state.clusterID != "" {
+			// A peer that has compacted initialRevision, or hashes for too long, has later revisions.
+			hash := etcdserverpb.HashKVResponse{Header: &etcdserverpb.ResponseHeader{Revision: initialRevision + 1}}
+			_, _ = c.fetchJSON(ctx, state.peerURL+etcdserver.PeerHashKVPath, &hash)
+			state.revision = hash.GetHeader().GetRevision()
+		}
+		return nil
+	})
+	return states
+}
+
+// fetchJSON leaves result unchanged if the peer has an empty data directory.
+func (c *peerClient) fetchJSON(ctx context.Context, url string, result any) (http.Header, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, strings.NewReader(fmt.Sprintf(`{"revision":%d}`, initialRevision)))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	response, err := client.Do(request)
+	response, err := c.client.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
 	switch response.StatusCode {
 	case http.StatusOK:
-		return json.NewDecoder(io.LimitReader(response.Body, maxPeerResponseBytes)).Decode(result)
+		return response.Header, json.NewDecoder(io.LimitReader(response.Body, maxPeerResponseBytes)).Decode(result)
 	case http.StatusNoContent:
-		return errEmptyPeer
+		return response.Header, nil
 	}
-	return fmt.Errorf("GET %s: %s", url, response.Status)
+	return nil, fmt.Errorf("GET %s: %s", url, response.Status)
 }

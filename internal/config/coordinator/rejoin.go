@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"lodestone.example/lodestone.git/internal/config"
@@ -16,10 +17,6 @@ import (
 )
 
 const (
-	// startOffset separates founding members that are launched together. etcd binds its peer port, asks
-	// each other member for its list, and only then serves, so simultaneous starts wait for each other
-	// for 1 s a member (journal/coordinator-start.md).
-	startOffset = 75 * time.Millisecond
 	// rejoinTimeout bounds one attempt, because a proposal that was forwarded to a dead leader gets no response.
 	rejoinTimeout         = 10 * time.Second
 	rejoinRetryInterval   = 200 * time.Millisecond
@@ -30,34 +27,33 @@ const (
 // rejoinEnsemble waits until a member without a log can start, and changes settings for that. Raft forbids a member that has
 // lost its directory to vote under its old identity, and silent peers prove nothing. So it founds an ensemble only with a
 // majority that has no history, and joins under its founding ID only if findWitness shows that ID to be unused. Otherwise it
-// replaces its former self, and returns its new ID. Every step can be repeated.
-func rejoinEnsemble(ctx context.Context, cluster *config.Config, member config.Coordinator, settings *embed.Config, logger *slog.Logger) (addedID uint64, err error) {
-	client, peerURLs, err := buildPeerClient(cluster, member)
-	if err != nil {
-		return 0, err
-	}
-	fetchPeers := func() []*peerState { return fetchPeerStates(ctx, client, peerURLs) }
+// replaces its former self. It returns the ID under which it joins, or 0 if it founds. Every step can be repeated.
+func rejoinEnsemble(ctx context.Context, client *peerClient, settings *embed.Config, logger *slog.Logger) (joinedID uint64, err error) {
+	cluster, member := client.cluster, client.member
 	for warningTime := time.Now(); ; {
-		peers, interval := fetchPeers(), peerPollInterval
-		witness, hasMajority := findWitness(peers, peerURLs, member.Name), len(peers)+1 > len(cluster.Coordinators)/2
+		peers, interval := client.fetchStates(ctx), peerPollInterval
+		witness, hasMajority := client.findWitness(peers), len(peers)+1 > len(cluster.Coordinators)/2
 		switch {
 		case witness != nil && hasMajority:
 			// Unlike a founder, it starts without log entries, so the leader of a restored ensemble sends it the snapshot.
-			settings.ClusterState = embed.ClusterStateFlagExisting
-			settings.InitialCluster = formatExistingCluster(witness.members, witness.findUnstartedID(member.Name), member.Name)
+			joinedID = witness.findUnstarted(member.Name).ID
+			settings.ClusterState, settings.InitialCluster = embed.ClusterStateFlagExisting, formatExistingCluster(witness.members, joinedID, member.Name)
 			logger.Info("joining the running ensemble for the first time")
-			return 0, nil
+			return joinedID, nil
 		case slices.ContainsFunc(peers, func(peer *peerState) bool { return !peer.allowsFounding(member.Name) }):
-			if addedID, err = replaceMember(ctx, cluster, member, settings, fetchPeers); err == nil {
+			if joinedID, err = replaceMember(ctx, client, settings); err == nil {
 				logger.Warn("the data directory is empty; joining the running ensemble as a new member")
-				return addedID, nil
+				return joinedID, nil
 			}
 			interval = rejoinRetryInterval
 		case hasMajority:
-			wait.Sleep(ctx, time.Duration(slices.Index(cluster.Coordinators, member))*startOffset)
-			return 0, ctx.Err()
+			if token := chooseToken(cluster, formatPeerURL(cluster, member), peers); token != "" {
+				settings.InitialClusterToken = token
+				return 0, ctx.Err()
+			}
+			err = fmt.Errorf("%s has not begun the founding", peers[0].name)
 		default:
-			err = fmt.Errorf("%d of %d other coordinators answer", len(peers), len(peerURLs))
+			err = fmt.Errorf("%d of %d other coordinators answer", len(peers), len(client.others))
 		}
 		if !wait.Sleep(ctx, interval) {
 			return 0, ctx.Err()
@@ -71,7 +67,8 @@ func rejoinEnsemble(ctx context.Context, cluster *config.Config, member config.C
 }
 
 // replaceMember removes the former identity of member, adds a new one, and makes settings join with it.
-func replaceMember(ctx context.Context, cluster *config.Config, member config.Coordinator, settings *embed.Config, fetchPeers func() []*peerState) (addedID uint64, err error) {
+func replaceMember(ctx context.Context, peers *peerClient, settings *embed.Config) (addedID uint64, err error) {
+	cluster, member := peers.cluster, peers.member
 	ctx, cancel := context.WithTimeout(ctx, rejoinTimeout)
 	defer cancel()
 	client, err := Connect(cluster)
@@ -85,6 +82,9 @@ func replaceMember(ctx context.Context, cluster *config.Config, member config.Co
 	list, err := client.MemberList(ctx) // Linearizable, unlike the list of a peer.
 	if err != nil {
 		return 0, fmt.Errorf("list the members: %w", err)
+	}
+	if err := checkNotRetired(ctx, peers, list.Members); err != nil {
+		return 0, err
 	}
 	peerURL := formatPeerURL(cluster, member)
 	for _, former := range list.Members {
@@ -103,14 +103,35 @@ func replaceMember(ctx context.Context, cluster *config.Config, member config.Co
 		return !slices.ContainsFunc(peer.members, func(record memberRecord) bool { return record.ID == added.Member.ID })
 	}
 	for wait.Sleep(ctx, peerPollInterval) {
-		peers := slices.DeleteFunc(fetchPeers(), func(peer *peerState) bool { return peer.revision == 0 })
-		if len(peers) > 0 && !slices.ContainsFunc(peers, isOutdated) {
+		states := slices.DeleteFunc(peers.fetchStates(ctx), func(peer *peerState) bool { return peer.revision == 0 })
+		if len(states) > 0 && !slices.ContainsFunc(states, isOutdated) {
 			settings.ClusterState = embed.ClusterStateFlagExisting
-			settings.InitialCluster = formatExistingCluster(peers[0].members, added.Member.ID, member.Name)
+			settings.InitialCluster = formatExistingCluster(states[0].members, added.Member.ID, member.Name)
 			return added.Member.ID, nil
 		}
 	}
 	return 0, fmt.Errorf("wait until every peer lists member %x: %w", added.Member.ID, ctx.Err())
+}
+
+// checkNotRetired refuses a member that the ensemble does not list, while a listed one runs at an address that its cluster
+// file lacks. That is its successor, which it would displace or outnumber.
+func checkNotRetired(ctx context.Context, peers *peerClient, members []*etcdserverpb.Member) error {
+	var listedURLs []string
+	for _, listed := range members {
+		listedURLs = append(listedURLs, listed.PeerURLs...)
+	}
+	if slices.Contains(listedURLs, formatPeerURL(peers.cluster, peers.member)) {
+		return nil
+	}
+	for _, peerURL := range listedURLs {
+		if slices.ContainsFunc(peers.others, func(other config.Coordinator) bool { return formatPeerURL(peers.cluster, other) == peerURL }) {
+			continue
+		}
+		if _, err := peers.fetchJSON(ctx, peerURL+"/members", new([]memberRecord)); err == nil {
+			return fmt.Errorf("the member at %s runs, and the cluster file lacks it: update the file, or stop whichever coordinator is retired", peerURL)
+		}
+	}
+	return nil
 }
 
 // formatExistingCluster lists the present members, which lack one of the cluster file while that is being replaced too.

@@ -18,7 +18,6 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -70,57 +69,41 @@ func openListener(address string, info transport.TLSInfo, limiter *clientconn.Li
 	return handshakeListener{Listener: listener, config: config, limiter: limiter}, nil
 }
 
-func openPeerListener(settings *embed.Config, logger *slog.Logger) (net.Listener, error) {
-	return openListener(settings.ListenPeerUrls[0].Host, settings.PeerTLSInfo, clientconn.NewLimiter(maxPeerHandshakeCount, logger),
-		transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
-}
-
-// startHTTPServer serves until listener is closed, and then closes the returned channel.
-func startHTTPServer(server *http.Server, listener net.Listener) <-chan struct{} {
+// startHTTPServer serves until listener is closed.
+func startHTTPServer(server *http.Server, listener net.Listener) {
 	server.ErrorLog = log.New(io.Discard, "", 0)
-	stopped := make(chan struct{})
-	go func() {
-		defer close(stopped)
-		_ = server.Serve(listener)
-	}()
-	return stopped
+	go func() { _ = server.Serve(listener) }()
 }
 
-// startEtcd is startWithMemberID. With TLS it serves etcd's handlers on its own listeners until etcd stops, because
-// those of etcd admit any number of connections without a certificate. Without TLS, the ports are on loopback.
+// startEtcd is startWithMemberID without the peer port. With TLS it serves etcd's handlers on its own client listener until etcd
+// stops, because that of etcd admits any number of connections without a certificate. Without TLS, the port is on loopback.
 func startEtcd(ctx context.Context, settings *embed.Config, expectedID uint64, logger *slog.Logger) (*embed.Etcd, error) {
-	if settings.ClientTLSInfo.Empty() {
-		return startWithMemberID(settings, expectedID)
-	}
-	peers, err := openPeerListener(settings, logger)
-	if err != nil {
-		return nil, err
+	withoutPorts := *settings
+	if withoutPorts.ListenPeerUrls = nil; settings.ClientTLSInfo.Empty() {
+		return startWithMemberID(&withoutPorts, expectedID)
 	}
 	clients, err := openListener(settings.ListenClientUrls[0].Host, settings.ClientTLSInfo, clientconn.NewLimiter(maxClientHandshakeCount, logger))
 	if err != nil {
-		return nil, errors.Join(err, peers.Close())
+		return nil, err
 	}
-	withoutPorts := *settings
-	withoutPorts.ListenPeerUrls, withoutPorts.ListenClientUrls = nil, nil
+	withoutPorts.ListenClientUrls = nil
 	server, err := startWithMemberID(&withoutPorts, expectedID)
 	if err != nil {
-		return nil, errors.Join(err, peers.Close(), clients.Close())
+		return nil, errors.Join(err, clients.Close())
 	}
+	clientServer := &http.Server{ReadHeaderTimeout: requestReadTimeout, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: math.MaxInt32}}
 	go func() {
 		<-server.Server.StopNotify()
-		_, _ = peers.Close(), clients.Close()
+		_, _ = clients.Close(), clientServer.Close()
 	}()
-	handler, err := buildClientHandler(ctx, server, settings)
-	if err != nil {
+	if clientServer.Handler, err = buildClientHandler(ctx, server, settings); err != nil {
 		server.Close()
 		return nil, err
 	}
-	startHTTPServer(&http.Server{Handler: etcdhttp.NewPeerHandler(server.GetLogger(), server.Server), ReadTimeout: requestReadTimeout}, peers)
 	go func() {
 		select {
 		case <-server.Server.ReadyNotify():
-			streams := &http.HTTP2Config{MaxConcurrentStreams: math.MaxInt32}
-			startHTTPServer(&http.Server{Handler: handler, ReadHeaderTimeout: requestReadTimeout, HTTP2: streams}, clients)
+			startHTTPServer(clientServer, clients)
 		case <-server.Server.StopNotify():
 		}
 	}()
