@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,7 @@ type activities struct {
 
 type activity struct {
 	startedAt    time.Time
+	isTiny       bool
 	doneRowCount atomic.Uint64
 }
 
@@ -74,14 +76,37 @@ func (a *activities) mayStartMerge(target inventory.File) bool {
 	return time.Since(a.mergeFailures[target].time) > mergeRetryDelay
 }
 
-// compareMerges orders merges by their last failure and then by size, so that retries cannot occupy every worker.
-func (a *activities) compareMerges(first, second inventory.Merge) int {
-	return cmp.Or(a.mergeFailures[first.Target].time.Compare(a.mergeFailures[second.Target].time), cmp.Compare(first.SizeBytes, second.SizeBytes))
+// sortMerges orders merges by their last failure, so that retries cannot occupy every worker, and then by size. The tiny
+// ones are in the order of their rows, and come last while some are running.
+func (a *activities) sortMerges(merges []inventory.Merge) {
+	delaysTiny := a.isTinyMergeRunning()
+	getRank := func(job inventory.Merge) uint64 {
+		switch {
+		case !isTinyMerge(job):
+			return job.SizeBytes
+		case delaysTiny:
+			return math.MaxUint64
+		}
+		return 0
+	}
+	slices.SortFunc(merges, func(first, second inventory.Merge) int {
+		return cmp.Or(a.mergeFailures[first.Target].time.Compare(a.mergeFailures[second.Target].time),
+			cmp.Compare(getRank(first), getRank(second)), cmp.Compare(first.Target.Max, second.Target.Max), cmp.Compare(first.SizeBytes, second.SizeBytes))
+	})
 }
 
-func (a *activities) beginMerge(target inventory.File) *activity {
-	a.merges[target] = &activity{startedAt: time.Now()}
-	return a.merges[target]
+func (a *activities) isTinyMergeRunning() bool {
+	for _, running := range a.merges {
+		if running.isTiny {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *activities) beginMerge(job inventory.Merge) *activity {
+	a.merges[job.Target] = &activity{startedAt: time.Now(), isTiny: isTinyMerge(job)}
+	return a.merges[job.Target]
 }
 
 func (a *activities) finishMerge(target inventory.File, err error) {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -15,7 +14,7 @@ func TestFailedMergesRunAfterTheOthers(t *testing.T) {
 		merges = append(merges, inventory.Merge{Target: inventory.File{Min: sizeBytes}, SizeBytes: sizeBytes})
 	}
 	a.mergeFailures[merges[0].Target], a.mergeFailures[merges[1].Target] = failure{time: time.Unix(2, 0)}, failure{time: time.Unix(1, 0)}
-	slices.SortFunc(merges, a.compareMerges)
+	a.sortMerges(merges)
 	for index, expectedBytes := range []uint64{2, 3, 1, 0} {
 		if merges[index].SizeBytes != expectedBytes {
 			t.Errorf("merge %d has %d bytes, expected %d", index, merges[index].SizeBytes, expectedBytes)

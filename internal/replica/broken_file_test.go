@@ -17,7 +17,7 @@ func TestBrokenFileOfAnotherPartitionStaysDetached(t *testing.T) {
 	summary, err := handle.Summary()
 	require.NoError(t, err)
 	file := inventory.File{Partition: summary.PartitionID + "0", Min: 1, Max: 1, RowCount: summary.RowCount, AttemptIDSum: summary.AttemptIDSum}
-	g := &group{files: &partstore.Store{Config: partstore.Config{FS: store.FS, Cache: store.Cache}}}
+	g := &group{files: partstore.New(partstore.Config{FS: store.FS, Cache: store.Cache})}
 	if err := g.recoverBrokenFile(t.Context(), handle.Path(), file, []inventory.RequestedRange{{Range: file.GetRange()}}, nil); !errors.Is(err, part.ErrCorrupt) {
 		t.Fatalf("error %v, expected corruption", err)
 	}

@@ -112,7 +112,7 @@ func (g *group) rewriteFile(ctx context.Context, file inventory.File) error {
 		return nil
 	}
 	defer g.files.Unpin(job.Sources)
-	job.SizeBytes = g.host.GetFileSize(sources[0].Path())
+	job.SizeBytes = sources[0].GetSize()
 	err := g.runMerge(ctx, job, scheduler.Background, sources, options)
 	if errors.Is(err, part.ErrCorrupt) {
 		g.reportCorrupt(sources[0], err)
@@ -132,7 +132,7 @@ func (g *group) waitForReplacedFiles(ctx context.Context, partitionID string) er
 		}
 	}
 	g.files.RemoveRecycledFiles()
-	return nil
+	return g.files.CompactPacks(ctx)
 }
 
 func (g *group) isAwaitingDeletion(file inventory.File) bool {

@@ -151,7 +151,7 @@ func (g *group) runExtraction(ctx context.Context, extraction *inventory.Extract
 		return err
 	}
 	g.logger.Warn("extracting a missing part from a file of an abandoned branch", "part", target.PartName(), "path", path)
-	job := &inventory.Merge{Target: target, SizeBytes: g.host.GetFileSize(path) / max(source.RowCount/target.RowCount, 1)}
+	job := &inventory.Merge{Target: target, SizeBytes: handle.GetSize() / max(source.RowCount/target.RowCount, 1)}
 	return g.runMerge(ctx, job, scheduler.Merge, []*part.File{handle}, merge.Options{
 		Table: table, Defaults: layout, Shard: g.id.Shard, Compression: g.host.config.MergeCompression,
 		KeepInsert: func(_ int, insert part.Insert) bool { return kept[insert] },

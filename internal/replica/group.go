@@ -72,6 +72,7 @@ type group struct {
 	repairBackoff     repairBackoff
 	isProbingReplicas bool
 	preloadedIndex    uint64
+	lastSnapshot      snapshotHints
 	blockSenders      []*blockSender // Those that follow the applied records.
 
 	downloads       suspendedDownloads // It has its own mutex.
@@ -101,7 +102,7 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 	}
 	if g.files, err = partstore.Open(partstore.Config{
 		FS: h.config.FS, Cache: h.config.PartCache, WriteCache: h.config.WriteCache, Logger: g.logger, Directory: h.getPath(tablesDirectory, tableUUID), OnFatalError: h.fail,
-		FormatVersion: h.GetFormatVersion,
+		FormatVersion: h.GetFormatVersion, MinPackedParts: h.config.MinPackedParts,
 	}, &disk); err != nil {
 		return nil, err
 	}
@@ -270,7 +271,7 @@ func (g *group) loadTable(state *manifest.Manifest) {
 	if bytes.Equal(data, g.definition) {
 		return
 	}
-	g.definition, g.table, g.layout = data, nil, nil
+	g.definition, g.table, g.layout, g.lastSnapshot = data, nil, nil, snapshotHints{}
 	g.waitForSchemaSync = g.enqueueAppliedSync()
 	if data == nil {
 		return

@@ -65,9 +65,11 @@ type Config struct {
 	PeerClient    *peer.Client
 	PeerServer    *peer.Server
 	Shards        *shard.Client
-	PartCache     *part.Cache
-	CompileTable  func(*schema.Table) (TableLayout, error)
-	ManualRestore bool
+	// MinPackedParts is that of partstore.Config, which tests reduce.
+	MinPackedParts int
+	PartCache      *part.Cache
+	CompileTable   func(*schema.Table) (TableLayout, error)
+	ManualRestore  bool
 	// FetchBytesPerSecond caps the download of missing parts. 0 means no cap.
 	FetchBytesPerSecond int64
 	// MergeMemoryBytes decides the count of merge workers, and the budget of merges of long keys and wide rows.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
@@ -30,6 +32,9 @@ const (
 	maxMergeWorkers = 8
 	// mergeWorkerBytes is the memory of a merge of ordinary rows.
 	mergeWorkerBytes = 128 << 20
+	// Up to maxBatchedMerges merges of at most tinyMergeBytes share one selection, one sync of the directory and one event.
+	maxBatchedMerges = 64
+	tinyMergeBytes   = 512 << 10
 )
 
 type mergeScheduler struct {
@@ -42,6 +47,8 @@ func (m *mergeScheduler) wake() {
 		wait.Wake(channel)
 	}
 }
+
+func isTinyMerge(job inventory.Merge) bool { return job.SizeBytes <= tinyMergeBytes }
 
 func getLane(job inventory.Merge) int {
 	if job.SizeBytes <= mergeplan.SmallMergeBytes {
@@ -68,30 +75,36 @@ func (h *Host) runMergeWorker(ctx context.Context, lane int) {
 		}
 		// The order of a map is random, which shares the workers among the tables.
 		for _, g := range *h.groups.Load() {
-			if g.hasMerges.Load() && g.runNextMerge(ctx, lane) {
+			if g.hasMerges.Load() && g.runNextMerges(ctx, lane) {
 				wait.Wake(h.merges.wakeups[lane])
 			}
 		}
 	}
 }
 
-// runNextMerge runs the first merge of lane that can start, and reports whether there was one. The
-// merge is chosen only now, so a replica that is behind skips the merges that a later one includes.
-func (g *group) runNextMerge(ctx context.Context, lane int) bool {
-	var job *inventory.Merge
-	var sources []*part.File
-	var running *activity
+// mergeRun is one merge of a batch.
+type mergeRun struct {
+	inventory.Merge
+	sources  []*part.File
+	activity *activity
+	path     string // Of the output.
+	err      error
+}
+
+// runNextMerges runs the first merges of lane that can start, and reports whether there were any. They are
+// chosen only now, so a replica that is behind skips the merges that a later one includes.
+func (g *group) runNextMerges(ctx context.Context, lane int) bool {
+	var runs []*mergeRun
 	var options merge.Options
 	var partCount int
 	g.readState(func() {
-		if job = g.selectMerge(lane); job != nil {
-			sources, running = g.files.Pin(job.Sources), g.activities.beginMerge(job.Target)
-			options = merge.Options{Table: g.table, Defaults: g.layout, Shard: g.id.Shard, Compression: g.host.config.MergeCompression}
-			served, _ := g.machine.Inventory().GetServed(job.Target.Partition)
-			partCount = len(served)
+		options = merge.Options{Table: g.table, Defaults: g.layout, Shard: g.id.Shard, Compression: g.host.config.MergeCompression}
+		for _, job := range g.selectMerges(lane) {
+			runs = append(runs, &mergeRun{Merge: job, sources: g.files.Pin(job.Sources), activity: g.activities.beginMerge(job)})
+			partCount = max(partCount, g.machine.Inventory().GetPartitionTotals(job.Target.Partition).FileCount, g.machine.CountMergeDebt())
 		}
 	})
-	if job == nil {
+	if runs == nil {
 		return false
 	}
 	g.waitForDisk()
@@ -101,54 +114,104 @@ func (g *group) runNextMerge(ctx context.Context, lane int) bool {
 		defer scheduler.Default.ReportMergeBacklog(partCount)()
 	}
 	wait.Wake(g.host.merges.wakeups[lane])
-	options.Progress = func(rows int) { running.doneRowCount.Add(uint64(rows)) }
-	err := g.tasks.run(ctx, func(ctx context.Context) error { return g.runMerge(ctx, job, class, sources, options) })
-	if corruption, isCorrupt := errors.AsType[*part.CorruptionError](err); isCorrupt {
-		if index := slices.IndexFunc(sources, func(source *part.File) bool { return source.Path() == corruption.Path }); index >= 0 {
-			g.reportCorrupt(sources[index], err)
+	batchError := g.tasks.run(ctx, func(ctx context.Context) error { return g.runMergeBatch(ctx, runs, class, options) })
+	for _, run := range runs {
+		if run.err = cmp.Or(run.err, batchError); run.err != nil {
+			g.reportMergeFailure(run)
 		}
+		g.files.Unpin(run.Sources)
 	}
-	if err != nil && g.tasks.ctx.Err() == nil {
-		g.logger.Warn("a merge failed, and will be tried again", "part", job.Target.PartName(), "error", err)
-		g.enqueueEvent(func() { g.machine.HandleMergeFailed(job.Target) })
-	}
-	g.files.Unpin(job.Sources)
-	g.readState(func() { g.activities.finishMerge(job.Target, err) })
+	g.readState(func() {
+		for _, run := range runs {
+			g.activities.finishMerge(run.Target, run.err)
+		}
+	})
 	return true
 }
 
-func (g *group) selectMerge(lane int) *inventory.Merge {
+func (g *group) reportMergeFailure(run *mergeRun) {
+	if corruption, isCorrupt := errors.AsType[*part.CorruptionError](run.err); isCorrupt {
+		if index := slices.IndexFunc(run.sources, func(source *part.File) bool { return source.Path() == corruption.Path }); index >= 0 {
+			g.reportCorrupt(run.sources[index], run.err)
+		}
+	}
+	if g.tasks.ctx.Err() == nil {
+		g.logger.Warn("a merge failed, and will be tried again", "part", run.Target.PartName(), "error", run.err)
+		g.enqueueEvent(func() { g.machine.HandleMergeFailed(run.Target) })
+	}
+}
+
+// selectMerges returns the next merge of lane, or a batch of tiny ones.
+func (g *group) selectMerges(lane int) (selected []inventory.Merge) {
 	pending := g.machine.Inventory().ListMerges()
 	g.hasMerges.Store(len(pending) > 0)
 	g.activities.forgetFailures(pending)
-	var best *inventory.Merge
-	for index, job := range pending {
-		if g.table != nil && getLane(job) == lane && g.activities.mayStartMerge(job.Target) && (best == nil || g.activities.compareMerges(job, *best) < 0) {
-			best = &pending[index]
+	pending = slices.DeleteFunc(pending, func(job inventory.Merge) bool { return g.table == nil || getLane(job) != lane })
+	g.activities.sortMerges(pending)
+	for _, job := range pending {
+		if len(selected) > 0 && (!isTinyMerge(selected[0]) || !isTinyMerge(job) || len(selected) == maxBatchedMerges) {
+			break
+		}
+		if g.activities.mayStartMerge(job.Target) {
+			selected = append(selected, job)
 		}
 	}
-	return best
+	return selected
 }
 
-// runMerge publishes the merged part only when it is durable and has been read back whole, because its
-// sources are deleted next.
+// runMergeBatch sets the error of each run that fails by itself, and publishes the others together. Their syncs overlap.
+func (g *group) runMergeBatch(ctx context.Context, runs []*mergeRun, class scheduler.Class, options merge.Options) error {
+	var syncs errgroup.Group
+	syncs.SetLimit(partstore.MaxParallelSyncs)
+	for _, run := range runs {
+		options.Progress = func(rows int) { run.activity.doneRowCount.Add(uint64(rows)) }
+		var finish func() error
+		if run.path, finish, run.err = g.writeMerge(ctx, &run.Merge, class, run.sources, options); run.err == nil {
+			syncs.Go(func() error { run.err = finish(); return nil })
+		}
+	}
+	_ = syncs.Wait() // The functions return nil.
+	var paths []string
+	var targets []inventory.File
+	for _, run := range runs {
+		if run.err == nil {
+			paths, targets = append(paths, run.path), append(targets, run.Target)
+		}
+	}
+	if paths == nil {
+		return nil
+	}
+	return g.publishFiles(ctx, paths, targets)
+}
+
+// runMerge is runMergeBatch for one merge that the inventory has not planned.
 func (g *group) runMerge(ctx context.Context, job *inventory.Merge, class scheduler.Class, sources []*part.File, options merge.Options) error {
+	run := &mergeRun{Merge: *job, sources: sources, activity: &activity{}}
+	err := g.runMergeBatch(ctx, []*mergeRun{run}, class, options)
+	return cmp.Or(run.err, err)
+}
+
+// writeMerge writes the merged part to a temporary path. It may be published only after finish has succeeded: it is then durable
+// and has been read back whole, so that its sources can be deleted.
+func (g *group) writeMerge(
+	ctx context.Context, job *inventory.Merge, class scheduler.Class, sources []*part.File, options merge.Options,
+) (path string, finish func() error, err error) {
 	if err := g.files.KeepAbandonedColumns(options.Table, sources...); err != nil {
-		return err
+		return "", nil, err
 	}
 	reservation, err := g.host.budget.Reserve(job.SizeBytes, false)
 	if err != nil {
-		return err
+		return "", nil, err
 	}
-	defer reservation.Release()
-	path := g.files.CreateTemporaryPath()
-	isBulkIngestActive, usage := g.host.budget.IsBulkIngestActive(), writecache.Uncached
+	path = g.files.CreateTemporaryPath()
+	isBulkIngestActive, usage := g.host.budget.IsBulkIngestActive() && !isTinyMerge(*job), writecache.Uncached
 	if isBulkIngestActive {
 		usage = writecache.ReadLater
 	}
 	file, err := g.files.CreateFile(path, job.SizeBytes, usage, reservation)
 	if err != nil {
-		return err
+		reservation.Release()
+		return "", nil, err
 	}
 	worker := scheduler.Default.NewTask(class, time.Now()).NewWorker()
 	options.Throttle = func(int) error { return worker.Acquire(ctx) }
@@ -163,23 +226,28 @@ func (g *group) runMerge(ctx context.Context, job *inventory.Merge, class schedu
 	}
 	options.CreateScratchFile, options.Budget = g.createScratchFile, g.host.merges.memory
 	var summary part.Summary
-	if err = worker.Acquire(ctx); err == nil {
-		summary, err = merge.Run(ctx, file, sources, options)
+	mergeError := worker.Acquire(ctx)
+	if mergeError == nil {
+		summary, mergeError = merge.Run(ctx, file, sources, options)
 	}
 	worker.Release()
-	if err == nil {
-		err = errors.Join(partstore.CheckSummary(summary, job.Target.RowCount, job.Target.AttemptIDSum), file.Sync())
-	}
-	if isBulkIngestActive || g.host.budget.IsBulkIngestActive() {
-		releasePages(file)
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		g.files.LogFailure("remove an incomplete merge", g.files.FS.Remove(path))
-		return err
-	}
-	g.host.metrics.mergedRows.Add(float64(summary.RowCount))
-	g.host.metrics.mergedBytes.Add(float64(summary.SizeBytes))
-	return g.publishFiles(ctx, []string{path}, []inventory.File{job.Target})
+	return path, func() error {
+		defer reservation.Release()
+		err := mergeError
+		if err == nil {
+			err = errors.Join(partstore.CheckSummary(summary, job.Target.RowCount, job.Target.AttemptIDSum), file.Sync())
+		}
+		if isBulkIngestActive || g.host.budget.IsBulkIngestActive() && !isTinyMerge(*job) {
+			releasePages(file)
+		}
+		if err = errors.Join(err, file.Close()); err != nil {
+			g.files.LogFailure("remove an incomplete merge", g.files.FS.Remove(path))
+			return err
+		}
+		g.host.metrics.mergedRows.Add(float64(summary.RowCount))
+		g.host.metrics.mergedBytes.Add(float64(summary.SizeBytes))
+		return nil
+	}, nil
 }
 
 func (g *group) createScratchFile(sizeBytes uint64) (merge.ScratchFile, error) {

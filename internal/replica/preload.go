@@ -15,6 +15,8 @@ const (
 	preloadInterval = time.Second
 	// Below minPreloadedPartCount, the first query reads the footers of a table in a few milliseconds.
 	minPreloadedPartCount = 1000
+	// Above maxPreloadedUnmergedCount, most new parts are merged before a query needs them.
+	maxPreloadedUnmergedCount = 1000
 )
 
 // runPreload keeps the footers of large tables in the cache. Otherwise the first query after a start reads
@@ -37,18 +39,15 @@ func (h *Host) runPreload(ctx context.Context) {
 	}
 }
 
-// openPreloadSnapshot returns nil if the group is small, unchanged since the last call, or cannot be read.
+// openPreloadSnapshot returns nil if the group is small, has many unmerged parts, is unchanged since the last call, or cannot be read.
 func (g *group) openPreloadSnapshot() (snapshot *part.Snapshot) {
 	g.runLocked(func() {
-		state, partCount := g.machine.Manifest(), 0
-		if state.Index() == g.preloadedIndex {
+		state, totals := g.machine.Manifest(), g.machine.Inventory().GetTotals()
+		if state.Index() == g.preloadedIndex || totals.UnmergedCount > maxPreloadedUnmergedCount {
 			return
 		}
-		for _, partition := range state.Partitions {
-			partCount += len(partition.Parts)
-		}
 		var err error
-		if partCount >= minPreloadedPartCount {
+		if totals.FileCount >= minPreloadedPartCount {
 			snapshot, err = g.createSnapshot(manifest.Position{}, part.ReadOptions{}, true)
 		}
 		if err == nil {

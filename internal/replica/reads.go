@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"slices"
 	"sort"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
@@ -161,16 +163,53 @@ func (g *group) createSnapshot(position manifest.Position, options part.ReadOpti
 	}
 	index = min(index, cmp.Or(options.MaximumIndex, index))
 	snapshot := &part.Snapshot{Table: g.table, Index: index, Stale: isStale, ReportCorrupt: g.reportCorrupt}
-	var versions []*partstore.PartitionVersion
-	for _, id := range g.machine.Inventory().ListPartitions() {
-		if version := g.acquirePartition(state.Partitions[id], index, options.IncludeDetached); version != nil {
-			versions, snapshot.Partitions = append(versions, version), append(snapshot.Partitions, version.Partition)
-			snapshot.RowDigest += version.RowDigest
-		}
+	versions := g.acquirePartitions(index, options.IncludeDetached)
+	snapshot.Partitions = make([]*part.Partition, len(versions))
+	for position, version := range versions {
+		snapshot.Partitions[position] = version.Partition
+		snapshot.RowDigest += version.RowDigest
 	}
+	snapshot.KeyBounds = g.lastSnapshot.shareKeyBounds(snapshot)
 	snapshot.Release = func() { s.ReleasePartitions(versions) }
 	snapshot.ReleasePartition = func(index int) { s.ReleasePartitions(versions[index : index+1]) }
 	return snapshot, nil
+}
+
+// snapshotHints lets a snapshot reuse the work of the previous one. It holds no references to files.
+type snapshotHints struct {
+	versions          []*partstore.PartitionVersion // Parallel to the partitions of the inventory at that time. Some can be nil.
+	inventoryVersions []uint64                      // A buffer.
+	// keyBounds belongs to partitionIDs.
+	partitionIDs []string
+	keyBounds    *part.KeyBoundsCache
+}
+
+// shareKeyBounds returns the cache for the partitions of snapshot.
+func (h *snapshotHints) shareKeyBounds(snapshot *part.Snapshot) *part.KeyBoundsCache {
+	if h.keyBounds == nil || !slices.EqualFunc(h.partitionIDs, snapshot.Partitions, func(id string, partition *part.Partition) bool { return id == partition.ID }) {
+		h.partitionIDs = column.MapSlice(snapshot.Partitions, func(partition *part.Partition) string { return partition.ID })
+		h.keyBounds = &part.KeyBoundsCache{}
+	}
+	return h.keyBounds
+}
+
+// acquirePartitions returns the results of acquirePartition that are not nil. One that is unchanged costs only a reference count.
+func (g *group) acquirePartitions(index uint64, includesDetached bool) []*partstore.PartitionVersion {
+	state, hints := g.machine.Manifest(), &g.lastSnapshot
+	var previous []*partstore.PartitionVersion
+	if index == state.Index() && !includesDetached {
+		previous = hints.versions
+	}
+	hints.inventoryVersions = g.machine.Inventory().AppendVersions(hints.inventoryVersions[:0])
+	versions := g.files.ReacquirePartitions(previous, hints.inventoryVersions)
+	for position, id := range g.machine.Inventory().ListPartitions() {
+		if versions[position] == nil {
+			versions[position] = g.acquirePartition(state.Partitions[id], index, includesDetached)
+		}
+	}
+	clear(hints.versions)
+	hints.versions = append(hints.versions[:0], versions...)
+	return slices.DeleteFunc(versions, func(version *partstore.PartitionVersion) bool { return version == nil })
 }
 
 // acquirePartition returns a reference to the files up to index, or nil if there are none. An unchanged

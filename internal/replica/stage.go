@@ -54,12 +54,7 @@ func (g *group) handleStage(ctx context.Context, request *shard.StageRequest, st
 	if g.host.budget.IsBulkIngestActive() { // A direct write adds a wait for the disk, and pays only if the page cache would grow fast.
 		r.Usage = writecache.ReadSoon
 	}
-	err = g.files.Stage(request.Ticket, files, func() (err error) {
-		for index := 0; index < len(files) && err == nil; index++ {
-			err = r.Receive(stream, g.files.GetPartPath(files[index].FileName()), request.Parts[index], reservation)
-		}
-		return r.Finish(err)
-	})
+	err = g.files.Stage(request.Ticket, files, func() error { return r.ReceiveStaged(stream, files, request.Parts, reservation) })
 	g.recordStageResult(sizeBytes, err)
 	if err != nil {
 		return fmt.Errorf("stage %d bytes: %w", sizeBytes, err)

@@ -36,7 +36,7 @@ const (
 type PartInfo struct {
 	Name         string
 	PartitionID  string
-	Path         string
+	Path         string // Of the file, or of its pack.
 	MinBlock     uint64
 	MaxBlock     uint64
 	Level        uint32
@@ -211,7 +211,7 @@ func (h *Host) listParts(tableUUID string, isDetached bool) []PartInfo {
 			}
 			handle := g.files.GetHandle(file)
 			parts = append(parts, PartInfo{
-				PartitionID: file.Partition, Path: handle.Path(), MinBlock: file.Min, MaxBlock: file.Max,
+				PartitionID: file.Partition, MinBlock: file.Min, MaxBlock: file.Max,
 				Level: file.Level, RowCount: file.RowCount, AttemptIDSum: file.AttemptIDSum, Active: g.isServed(file), File: handle,
 			})
 		}
@@ -219,6 +219,7 @@ func (h *Host) listParts(tableUUID string, isDetached bool) []PartInfo {
 	for index := range parts { // Inserts wait for the mutex, and formatting takes longer than the listing.
 		info := &parts[index]
 		info.Name = manifest.Part{Min: info.MinBlock, Max: info.MaxBlock, Level: info.Level}.GetName(info.PartitionID)
+		info.Path = g.files.GetStoredPath(info.File.Path())
 	}
 	return parts
 }
@@ -227,15 +228,6 @@ func (g *group) isServed(file inventory.File) bool {
 	served, _ := g.machine.Inventory().GetServed(file.Partition)
 	index, found := slices.BinarySearchFunc(served, file.Min, func(other inventory.File, minBlock uint64) int { return cmp.Compare(other.Min, minBlock) })
 	return found && served[index] == file
-}
-
-// GetFileSize returns 0 for a file that has been removed since it was listed.
-func (h *Host) GetFileSize(path string) uint64 {
-	info, err := h.config.FS.Stat(path)
-	if err != nil {
-		return 0
-	}
-	return uint64(info.Size())
 }
 
 // ListDetachedParts returns the parts of detached partitions, the files that the replica has detached, and those
@@ -247,7 +239,7 @@ func (h *Host) ListDetachedParts(tableUUID string) []DetachedPart {
 	}
 	var parts []DetachedPart
 	for _, info := range h.listParts(tableUUID, true) {
-		parts = append(parts, DetachedPart{Name: info.Name, PartitionID: info.PartitionID, Path: info.Path, SizeBytes: h.GetFileSize(info.Path)})
+		parts = append(parts, DetachedPart{Name: info.Name, PartitionID: info.PartitionID, Path: info.Path, SizeBytes: info.File.GetSize()})
 	}
 	for _, directory := range []string{partstore.DetachedDirectory, partstore.SalvageDirectory} {
 		for _, name := range g.files.ListDirectory(directory) {
@@ -258,7 +250,7 @@ func (h *Host) ListDetachedParts(tableUUID string) []DetachedPart {
 			}
 			partitionID, _, _ := strings.Cut(fileName, "_")
 			partName, _, _ := strings.Cut(name, ".")
-			parts = append(parts, DetachedPart{Name: partName, PartitionID: partitionID, Reason: reason, Path: path, SizeBytes: h.GetFileSize(path)})
+			parts = append(parts, DetachedPart{Name: partName, PartitionID: partitionID, Reason: reason, Path: path, SizeBytes: g.files.CreateHandle(path, inventory.File{}).GetSize()})
 		}
 	}
 	return parts

@@ -41,7 +41,9 @@ type scenario struct {
 	limits replication.Limits
 	// hasEmptyDisk says that a further lost disk can leave one journal, which needs an operator unless the registry is untouched.
 	hasEmptyDisk bool
-	run          func(r *recorder, roles []int)
+	// minPackedParts, if not 0, is that of replica.Config.
+	minPackedParts int
+	run            func(r *recorder, roles []int)
 }
 
 // smallLimits makes every few entries a checkpoint of several transactions, and trims the whole log.
@@ -139,19 +141,19 @@ func TestCrashDuringRecoveryOfEmptyDisk(t *testing.T) {
 }
 
 // The replica that returns holds the only copy of rows that the adopted history lacks.
-func TestCrashDuringSalvage(t *testing.T) {
-	runScenario(t, scenario{run: func(r *recorder, roles []int) {
-		r.Stop(roles[2])
-		r.insert(0, 1)
-		r.Sync()
-		r.Stop(roles[:2]...)
-		r.Replicas[roles[1]].Disk = shardtest.NewDisk()
-		r.WipeRegistry()
-		r.Start(roles[1:]...)
-		r.Restore(shard.RestoreOptions{AssumeLost: []string{r.Replicas[roles[0]].Name}})
-		r.insert(2)
-		r.record(roles[:1], func() { r.Start(roles[0]) })
-	}})
+func TestCrashDuringSalvage(t *testing.T) { runScenario(t, scenario{run: runSalvage}) }
+
+func runSalvage(r *recorder, roles []int) {
+	r.Stop(roles[2])
+	r.insert(0, 1)
+	r.Sync()
+	r.Stop(roles[:2]...)
+	r.Replicas[roles[1]].Disk = shardtest.NewDisk()
+	r.WipeRegistry()
+	r.Start(roles[1:]...)
+	r.Restore(shard.RestoreOptions{AssumeLost: []string{r.Replicas[roles[0]].Name}})
+	r.insert(2)
+	r.record(roles[:1], func() { r.Start(roles[0]) })
 }
 
 func (r *recorder) waitForFileCount(indexes []int, expectedCount int) {
@@ -179,7 +181,9 @@ func runScenario(t *testing.T, selected scenario) {
 	etcd := shardtest.StartEtcd(t)
 	r := &recorder{Shard: shardtest.New(t, etcd, getClusterName(0)), t: t, etcd: etcd, seen: map[xxh3.Uint128]bool{}}
 	r.client.saved = map[shardtest.Share]bool{}
-	r.Configure = func(_ int, config *replica.Config) { config.Limits = selected.limits }
+	r.Configure = func(_ int, config *replica.Config) {
+		config.Limits, config.MinPackedParts = selected.limits, selected.minPackedParts
+	}
 	r.Create()
 	leader := r.FindLeader()
 	roles := []int{leader, (leader + 1) % 3, (leader + 2) % 3}

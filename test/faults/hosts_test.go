@@ -168,7 +168,7 @@ func TestReplicasThatCompressDifferentlyFetchNothing(t *testing.T) {
 	s.Optimize()
 	sizes := map[uint64]bool{}
 	for _, r := range s.Replicas {
-		sizes[r.Host.GetFileSize(r.Host.ListParts(shardtest.Table.UUID)[0].Path)] = true
+		sizes[r.Host.ListParts(shardtest.Table.UUID)[0].File.GetSize()] = true
 	}
 	if len(sizes) < 2 {
 		t.Fatalf("the merged parts have the sizes %v, expected different ones", maps.Keys(sizes))

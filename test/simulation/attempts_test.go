@@ -119,6 +119,9 @@ func (g *group) stage(a *attempt, finish func(isStaged bool)) {
 			if len(parts) < len(a.parts) {
 				return
 			}
+			if g.hasPacks && len(parts) > 1 {
+				n.disk.packTicket(a.reservation.Ticket)
+			}
 			if successCount++; successCount == 2 {
 				g.schedule(0, finishOnce)
 			}

@@ -103,6 +103,7 @@ type disk struct {
 	unsyncedWrites          []*journalWrite
 	files, durableFiles     map[string][]insertRecord
 	unsyncedRenames         []rename
+	packs                   []*pack
 	salvage, held           map[string][]insertRecord
 	onlyStagedNames         []string                 // Of the files that have entered salvage without an entry.
 	holdReasons             map[string]replay.Reason // Of the held files.
@@ -172,6 +173,8 @@ func (r rename) apply(files map[string][]insertRecord) {
 }
 
 func (d *disk) rename(source, target string) {
+	d.unpack(source)
+	d.unpack(target)
 	change := rename{source, target}
 	change.apply(d.files)
 	d.unsyncedRenames = append(d.unsyncedRenames, change)
@@ -185,6 +188,7 @@ func (d *disk) syncDirectory() {
 }
 
 func (d *disk) createFile(name string, records []insertRecord) {
+	d.unpack(name)
 	d.syncDirectory()
 	d.files[name], d.durableFiles[name] = records, records
 }

@@ -114,7 +114,9 @@ func (n *node) crash() {
 			n.schedule(n.getLatency(), func() { p.replies[id](replication.Reply{Outcome: replication.Unknown}) })
 		}
 	}
+	packs := n.disk.reloadPacks(n.now, n.coverage)
 	n.process, n.disk = nil, n.disk.losePower(n.random)
+	n.disk.packs = packs
 	n.oracle.observeLossNoticed(n)
 }
 
@@ -212,7 +214,7 @@ func (n *node) performFileActions(p *process, actions inventory.Actions) {
 			n.enqueueEvent(p, 0, func() { p.machine.RemoveFile(activation.File) })
 			continue
 		}
-		d.rename(name, activation.File.FileName())
+		d.activate(activation)
 	}
 	d.onlyStagedNames = append(d.onlyStagedNames, actions.OnlyStaged...)
 	for _, name := range slices.Concat(actions.Salvage, actions.OnlyStaged) {
@@ -237,7 +239,7 @@ func (n *node) performFileActions(p *process, actions inventory.Actions) {
 	}
 	for _, name := range actions.Remove {
 		n.log("%s removes %s", names[n.replica], name)
-		d.rename(name, "")
+		d.remove(name, n.now)
 	}
 }
 

@@ -23,11 +23,15 @@ var requiredOccurrences = []string{
 	"read", "confirmed read", "merge", "fetch", "drop", "expired row", "trim", "late write", "cutting", "installing", "left",
 	"erased", "an old copy", "a replaced one", "lost part", "returned file", "source 0", "source 1", "source 2", "source 3",
 	"fork", "repeated fork", "replay", "detached salvage", "unlogged salvage", "unsaved salvage", "incomplete salvage", "retried salvage", "salvage command",
-	"dropped salvage", "extraction", "void", "survivor", "row given up", "indexed file",
+	"dropped salvage", "extraction", "void", "survivor", "row given up", "indexed file", "removed part returns",
 	"forced generation", "catalog fork", "adopted catalog",
 }
 
-func newSchedule(seed uint64) *world { return newWorld(seed, profiles[seed%uint64(len(profiles))]) }
+func newSchedule(seed uint64) *world {
+	w := newWorld(seed, profiles[seed%uint64(len(profiles))])
+	w.hasPacks = seed/uint64(len(profiles))%2 == 1
+	return w
+}
 
 func TestSchedules(t *testing.T) { runSchedules(t, newSchedule, *scheduleCount, requiredOccurrences) }
 
@@ -76,8 +80,12 @@ func TestRegressionSchedules(t *testing.T) {
 		930045026, 930139389, 930166556, 950048593, 950064268, 950103779, 950118701, 950138228, 960005023, 960011804, 970063363,
 		980025731, 980053421, 990015314, 1010186892, 1010146326, 2051006231, 2702021803, 2702026043, 2704076819, 2704186724,
 	} {
-		if failure := newSchedule(seed).run(); failure != "" {
-			t.Errorf("violation with -first-seed %d: %s", seed, failure)
+		for _, hasPacks := range []bool{false, true} {
+			w := newSchedule(seed)
+			w.hasPacks = hasPacks
+			if failure := w.run(); failure != "" {
+				t.Errorf("violation with -first-seed %d, hasPacks %t: %s", seed, hasPacks, failure)
+			}
 		}
 	}
 }

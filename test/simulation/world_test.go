@@ -50,6 +50,7 @@ func (q *eventQueue) Pop() any {
 
 // world is a cluster with one table.
 type world struct {
+	hasPacks bool // The parts of a ticket share a file.
 	// Only scenarios set these. Without allowsSalvageCommand, a scenario fails if an insert is held at its end.
 	allowsSalvageCommand, canKeyVary bool
 

@@ -101,7 +101,7 @@ func (e *Engine) defineTables() *query.VirtualTable {
 		stringColumn("sorting_key", func(t row) string { return strings.Join(ddl.ListSortKey(t), ", ") }),
 		stringColumn("primary_key", ddl.FormatPrimaryKey),
 		e.newPartTotalColumn("total_rows", func(p replica.PartInfo) uint64 { return p.RowCount }),
-		e.newPartTotalColumn("total_bytes", func(p replica.PartInfo) uint64 { return e.config.Host.GetFileSize(p.Path) }),
+		e.newPartTotalColumn("total_bytes", func(p replica.PartInfo) uint64 { return p.File.GetSize() }),
 		e.newPartTotalColumn("active_parts", constant[replica.PartInfo, uint64](1)),
 		stringColumn("comment", func(t row) string { return t.Comment }),
 	)

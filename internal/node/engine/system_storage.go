@@ -97,7 +97,7 @@ func (p *partRow) getPartition() string {
 // hash_of_all_files is the logical identity, which is equal on replicas that merged separately.
 func (e *Engine) defineParts() *query.VirtualTable {
 	type row = *tableItem[partRow]
-	getSize := func(r row) uint64 { return e.config.Host.GetFileSize(r.item.Path) }
+	getSize := func(r row) uint64 { return r.item.File.GetSize() }
 	return newItemTable(e, e.listParts,
 		stringColumn("partition", func(r row) string { return r.item.getPartition() }),
 		stringColumn("partition_id", func(r row) string { return r.item.PartitionID }),

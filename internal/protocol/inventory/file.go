@@ -3,7 +3,7 @@ package inventory
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
+	"encoding/hex"
 	"strconv"
 	"strings"
 
@@ -14,6 +14,8 @@ import (
 const (
 	partSuffix   = ".part"
 	stagedSuffix = ".staged"
+	// usualNameBytes is the size of the buffer on the stack in which a name is formatted.
+	usualNameBytes = 128
 )
 
 // File is a part file that has a place in a history. Its name holds all of these fields, so a directory
@@ -51,12 +53,21 @@ func (f File) PartName() string {
 
 // FileName returns the name of the file in its directory.
 func (f File) FileName() string {
-	return fmt.Sprintf("%s.%d_%x_%s%s", f.PartName(), f.RowCount, f.AttemptIDSum, f.Epoch, partSuffix)
+	return string(f.appendName(make([]byte, 0, usualNameBytes)))
+}
+
+func (f File) appendName(name []byte) []byte {
+	name = strconv.AppendUint(append(append(name, f.Partition...), '_'), f.Min, 10)
+	name = strconv.AppendUint(append(name, '_'), f.Max, 10)
+	name = strconv.AppendUint(append(name, '_'), uint64(f.Level), 10)
+	name = strconv.AppendUint(append(name, '.'), f.RowCount, 10)
+	name = strconv.AppendUint(append(name, '_'), f.AttemptIDSum, 16)
+	return append(strconv.AppendUint(append(name, '_'), uint64(f.Epoch), 16), partSuffix...)
 }
 
 // ParseFileName is the inverse of File.FileName.
 func ParseFileName(name string) (File, bool) {
-	partition, values, isValid := parseName(name, partSuffix, 10, 10, 10, 10, 16, 16)
+	partition, values, isValid := parseName(name, partSuffix, [...]int{10, 10, 10, 10, 16, 16})
 	if !isValid {
 		return File{}, false
 	}
@@ -64,7 +75,7 @@ func ParseFileName(name string) (File, bool) {
 		Partition: partition, Min: values[0], Max: values[1], Level: uint32(values[2]),
 		RowCount: values[3], AttemptIDSum: values[4], Epoch: manifest.Epoch(values[5]),
 	}
-	return file, 0 < file.Min && file.Min <= file.Max && file.FileName() == name
+	return file, 0 < file.Min && file.Min <= file.Max && string(file.appendName(make([]byte, 0, usualNameBytes))) == name
 }
 
 // compareFiles orders the files of a partition so that a file precedes those that it contains.
@@ -84,12 +95,22 @@ type StagedFile struct {
 
 // FileName returns the name of the file in its directory.
 func (s StagedFile) FileName() string {
-	return fmt.Sprintf("%s_%s_%d.%d_%x.%x_%x%s", s.Partition, s.Ticket.Epoch, s.Ticket.Sequence, s.RowCount, s.AttemptIDSum, s.BlockID[:8], s.BlockID[8:], stagedSuffix)
+	name := strconv.AppendUint(append(append(make([]byte, 0, usualNameBytes), s.Partition...), '_'), uint64(s.Ticket.Epoch), 16)
+	name = strconv.AppendUint(append(name, '_'), s.Ticket.Sequence, 10)
+	name = strconv.AppendUint(append(name, '.'), s.RowCount, 10)
+	name = strconv.AppendUint(append(name, '_'), s.AttemptIDSum, 16)
+	name = hex.AppendEncode(append(name, '.'), s.BlockID[:8])
+	return string(append(hex.AppendEncode(append(name, '_'), s.BlockID[8:]), stagedSuffix...))
+}
+
+// GetFile returns what the file becomes if the entry at index logs its ticket.
+func (s StagedFile) GetFile(index uint64) File {
+	return File{Partition: s.Partition, Min: index, Max: index, RowCount: s.RowCount, AttemptIDSum: s.AttemptIDSum, Epoch: s.Ticket.Epoch}
 }
 
 // ParseStagedFileName is the inverse of StagedFile.FileName.
 func ParseStagedFileName(name string) (StagedFile, bool) {
-	partition, values, isValid := parseName(name, stagedSuffix, 16, 10, 10, 16, 16, 16)
+	partition, values, isValid := parseName(name, stagedSuffix, [...]int{16, 10, 10, 16, 16, 16})
 	if !isValid {
 		return StagedFile{}, false
 	}
@@ -113,19 +134,22 @@ func ParseEpoch(name string) manifest.Epoch {
 	return 0
 }
 
-// parseName splits name into a partition ID and one number for each of bases.
-func parseName(name, suffix string, bases ...int) (partition string, values []uint64, isValid bool) {
+// parseName splits name into a partition ID and one number for each of bases. The caller checks the separators.
+func parseName(name, suffix string, bases [6]int) (partition string, values [6]uint64, isValid bool) {
 	stem, hasSuffix := strings.CutSuffix(name, suffix)
-	fields := strings.FieldsFunc(stem, func(r rune) bool { return r == '_' || r == '.' })
-	if !hasSuffix || len(fields) != len(bases)+1 || !manifest.IsValidPartitionID(fields[0]) {
-		return "", nil, false
-	}
-	values = make([]uint64, len(bases))
-	for index, base := range bases {
-		var err error
-		if values[index], err = strconv.ParseUint(fields[index+1], base, 64); err != nil {
-			return "", nil, false
+	for index := len(bases) - 1; index >= 0; index-- {
+		start := len(stem)
+		for start > 0 && stem[start-1] != '_' && stem[start-1] != '.' {
+			start--
 		}
+		if !hasSuffix || start == 0 {
+			return "", values, false
+		}
+		var err error
+		if values[index], err = strconv.ParseUint(stem[start:], bases[index], 64); err != nil {
+			return "", values, false
+		}
+		stem = stem[:start-1]
 	}
-	return fields[0], values, true
+	return stem, values, manifest.IsValidPartitionID(stem)
 }

@@ -14,6 +14,8 @@ import (
 type Activation struct {
 	Staged StagedFile
 	File   File
+	// IsTicketLogged says that the entry of File has the ticket of Staged, so it names every file of that ticket.
+	IsTicketLogged bool
 }
 
 // Actions lists file operations. The inventory has already accounted for them.
@@ -39,6 +41,7 @@ type Inventory struct {
 	version    uint64
 	actions    Actions
 
+	populatedList         []*partition // Parallel to populated.list(), or nil.
 	totals                Totals
 	partitionsByFileCount map[int]int // The number of partitions that have each positive count of served files.
 	// isStagedCheckDue makes the next Reconcile look for staged files that are expired, or can supply a missing part.
@@ -216,7 +219,7 @@ func (v *Inventory) ApplyInsert(state *manifest.Manifest, entry *manifest.Entry)
 		_, isDirty := v.dirty[part.Partition]
 		isSettled := !isDirty && len(local.missing) == 0 && len(local.files) == len(local.served) &&
 			local.expectedCount == len(expected.Parts)-1 && local.rebuiltIn == state.RebuiltIn
-		if !v.activateFile(local, file, isOfEntry) || !isSettled {
+		if !v.activateFile(local, file, isOfEntry, isOfEntry) || !isSettled {
 			v.Invalidate(part.Partition)
 			continue
 		}
@@ -235,7 +238,7 @@ func (v *Inventory) ActivateExpected(state *manifest.Manifest, isSelected func(*
 			for _, part := range expected.Parts {
 				if part.Min == part.Max {
 					file := GetFile(state, id, part)
-					v.activateFile(v.partitions[id], file, func(staged StagedFile) bool { return isSelected(state, staged, file) })
+					v.activateFile(v.partitions[id], file, func(staged StagedFile) bool { return isSelected(state, staged, file) }, nil)
 				}
 			}
 		}
@@ -243,13 +246,14 @@ func (v *Inventory) ActivateExpected(state *manifest.Manifest, isSelected func(*
 }
 
 // activateFile renames the selected staged file that has the content of file, and reports whether it did.
-func (v *Inventory) activateFile(local *partition, file File, isSelected stagedFilter) bool {
+// isTicketLogged, if not nil, decides that field of the Activation.
+func (v *Inventory) activateFile(local *partition, file File, isSelected, isTicketLogged stagedFilter) bool {
 	if local.hasFile(file) {
 		return false
 	}
 	staged, found := local.takeStaged(file, isSelected)
 	if found {
-		v.actions.Activate = append(v.actions.Activate, Activation{Staged: staged, File: file})
+		v.actions.Activate = append(v.actions.Activate, Activation{Staged: staged, File: file, IsTicketLogged: isTicketLogged != nil && isTicketLogged(staged)})
 		local.addFile(file)
 	}
 	return found

@@ -134,22 +134,32 @@ func (r *reconciliation) run() (hasActivated bool) {
 }
 
 func (r *reconciliation) activateMissing(file File) bool {
-	return r.activateFile(r.local, file, func(staged StagedFile) bool { return r.conditions.CanSupply(r.state, staged, file) })
+	return r.activateFile(r.local, file, func(staged StagedFile) bool { return r.conditions.CanSupply(r.state, staged, file) },
+		func(staged StagedFile) bool {
+			sequence, err := r.conditions.findTicketSequence(staged, file)
+			return err == nil && sequence != 0
+		})
 }
 
 // CanSupply reports whether staged can be the file of an expected part with the same content. The block ID index knows the
 // ticket of that part, unless it was read from files. Any ticket of its epoch that no later entry can name then suffices.
 func (c Conditions) CanSupply(state *manifest.Manifest, staged StagedFile, file File) bool {
-	indexed, err := c.FindBlockWrites(staged.BlockID)
+	sequence, err := c.findTicketSequence(staged, file)
 	if err != nil || staged.Ticket.Epoch != file.Epoch {
 		return false
 	}
-	for _, write := range indexed {
-		if write.Position == file.Position() && write.TicketSequence != 0 {
-			return write.TicketSequence == staged.Ticket.Sequence
+	return sequence == staged.Ticket.Sequence && sequence != 0 || sequence == 0 && state.IsExpired(staged.Ticket)
+}
+
+// findTicketSequence returns the ticket of the entry of file if the records of the block ID of staged have it, and otherwise 0.
+func (c Conditions) findTicketSequence(staged StagedFile, file File) (uint64, error) {
+	indexed, err := c.FindBlockWrites(staged.BlockID)
+	for index := range indexed {
+		if write := &indexed[index]; write.Position == file.Position() && write.TicketSequence != 0 {
+			return write.TicketSequence, err
 		}
 	}
-	return state.IsExpired(staged.Ticket)
+	return 0, err
 }
 
 // quarantineOrphans keeps only the orphans that overlap a missing part. A merge on an abandoned branch leaves such a
@@ -289,7 +299,7 @@ func (r *reconciliation) expireStaged() (hasActivated bool) {
 		case err != nil:
 			return false
 		case isLogged && !r.local.hasFile(file):
-			r.actions.Activate, hasActivated = append(r.actions.Activate, Activation{Staged: staged, File: file}), true
+			r.actions.Activate, hasActivated = append(r.actions.Activate, Activation{Staged: staged, File: file, IsTicketLogged: true}), true
 			r.local.addFile(file)
 		case !isLogged && r.conditions.IsIndexIncomplete:
 			return false

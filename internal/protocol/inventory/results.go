@@ -67,6 +67,19 @@ func (p *partition) countMergeable(partition *manifest.Partition) int {
 // ListPartitions returns the IDs of the partitions that have served files, in order. It is valid until the next Reconcile.
 func (v *Inventory) ListPartitions() []string { return v.populated.list() }
 
+// AppendVersions appends the version of GetServed for each of ListPartitions, without a lookup. No two partitions have the same.
+func (v *Inventory) AppendVersions(versions []uint64) []uint64 {
+	if v.populatedList == nil {
+		for _, id := range v.populated.list() {
+			v.populatedList = append(v.populatedList, v.partitions[id])
+		}
+	}
+	for _, local := range v.populatedList {
+		versions = append(versions, local.version)
+	}
+	return versions
+}
+
 // IterateMissing yields the missing parts, by partition.
 func (v *Inventory) IterateMissing(yield func(MissingPart) bool) {
 	for _, id := range v.incomplete.list() {

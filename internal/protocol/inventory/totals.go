@@ -77,10 +77,13 @@ func (v *Inventory) recordResults(state *manifest.Manifest, expected *manifest.P
 	if totals.FileCount > 0 {
 		v.partitionsByFileCount[totals.FileCount]++
 	}
+	if (local.totals.FileCount > 0) != (totals.FileCount > 0) {
+		v.populated.setMember(expected.ID, totals.FileCount > 0)
+		v.populatedList = nil
+	}
 	v.totals.replace(local.totals, totals)
 	v.version++
 	local.totals, local.version, local.expectedCount, local.detachedThrough = totals, v.version, len(expected.Parts), expected.DetachedThrough
-	v.populated.setMember(expected.ID, len(local.served) > 0)
 	v.fragmented.setMember(expected.ID, mayMerge && len(expected.GetAttachedParts()) > 1)
 	v.staging.setMember(expected.ID, len(local.staged) > 0)
 }

@@ -225,6 +225,9 @@ func (g *Group) GetVoteReport() Report {
 	return report
 }
 
+// maxGapsOfEntry is the number of parts of an unapplied insert beyond which one gap stands for all, if all are absent.
+const maxGapsOfEntry = 16
+
 // listGaps returns the ranges of the expected parts and of the unapplied inserts that the replica lacks.
 func (g *Group) listGaps() []manifest.Range {
 	gaps := g.inventory.ListGaps()
@@ -232,10 +235,14 @@ func (g *Group) listGaps() []manifest.Range {
 		if entry.Insert == nil {
 			continue
 		}
+		start := len(gaps)
 		for _, part := range entry.Insert.Parts {
 			if !g.inventory.Holds(entry, part) {
 				gaps = append(gaps, manifest.Range{Partition: part.Partition, Min: entry.Position.Index, Max: entry.Position.Index})
 			}
+		}
+		if gapCount := len(gaps) - start; gapCount > maxGapsOfEntry && gapCount == len(entry.Insert.Parts) {
+			gaps = append(gaps[:start], manifest.Range{Min: entry.Position.Index, Max: entry.Position.Index})
 		}
 	}
 	return gaps

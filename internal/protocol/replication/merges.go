@@ -19,6 +19,8 @@ const (
 	maxExaminedParts = 16_000
 	// A partition with more than urgentPartCount parts is examined at the tick after each change, without the queue.
 	urgentPartCount = 100
+	// The queued partitions wait while the leader's own disk is behind in maxMergingPartitions. Planning later lets each merge be wider.
+	maxMergingPartitions = 512
 	// optimizeTimeout bounds the wait of OPTIMIZE for a replica that is reachable but behind.
 	optimizeTimeout = 3 * time.Second
 )
@@ -112,7 +114,9 @@ func (g *Group) planMerges() {
 		}
 	}
 	g.planQueuedPartitions(&m.urgent)
-	g.planQueuedPartitions(&m.queued)
+	if g.inventory.CountMergingPartitions()-len(g.failedMerges) < maxMergingPartitions {
+		g.planQueuedPartitions(&m.queued)
+	}
 }
 
 // planQueuedPartitions examines the first partitions of queue. One that has too many pending merges returns to its end.

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -119,8 +120,17 @@ func (t *tracker) requestReports() {
 	}
 }
 
+// overlapsAny compares one of ranges with others only if it lies within their span, which is one index for an insert.
 func overlapsAny(ranges, others []manifest.Range) bool {
+	if len(ranges) == 0 {
+		return false
+	}
+	span := manifest.Range{Min: math.MaxUint64}
+	for _, other := range others {
+		span.Min, span.Max = min(span.Min, other.Min), max(span.Max, other.Max)
+	}
 	return slices.ContainsFunc(ranges, func(r manifest.Range) bool {
-		return slices.ContainsFunc(others, func(other manifest.Range) bool { return r.Overlaps(other.Partition, other.Min, other.Max) })
+		return span.Overlaps("", r.Min, r.Max) &&
+			slices.ContainsFunc(others, func(other manifest.Range) bool { return r.Overlaps(other.Partition, other.Min, other.Max) })
 	})
 }

@@ -58,6 +58,12 @@ func (s *Store) PrepareSalvage(names []string, prefix string) (move func() error
 	handles := column.MapSlice(names, s.takeHandle)
 	return func() error {
 		s.closeHandles(handles...)
+		// Unpacking syncs the parts directory. After a rename, that could make the loss of its old name durable before the new one.
+		for _, name := range names {
+			if err := s.packs.Unpack(s.GetPartPath(name)); err != nil {
+				return fmt.Errorf("salvage a part: %w", err)
+			}
+		}
 		for _, name := range names {
 			if err := s.FS.Rename(s.GetPartPath(name), s.GetPath(SalvageDirectory, prefix+name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return fmt.Errorf("salvage a part: %w", err)

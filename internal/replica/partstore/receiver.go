@@ -62,6 +62,12 @@ func (r *Receiver) Receive(source io.Reader, path string, expected manifest.NewP
 
 // ScheduleSync takes over a complete file.
 func (r *Receiver) ScheduleSync(file vfs.File) {
+	r.syncLastFile()
+	r.lastFile = file
+}
+
+// syncLastFile starts the sync of lastFile in the background.
+func (r *Receiver) syncLastFile() {
 	if previous := r.lastFile; previous != nil {
 		r.SyncSlots <- struct{}{}
 		r.syncs.Go(func() error {
@@ -69,7 +75,7 @@ func (r *Receiver) ScheduleSync(file vfs.File) {
 			return SyncAndClose(previous)
 		})
 	}
-	r.lastFile = file
+	r.lastFile = nil
 }
 
 // SyncAndClose makes the content of file durable, and closes it.

@@ -3,6 +3,7 @@ package partstore
 import (
 	"context"
 	"sync"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
@@ -34,7 +35,9 @@ type referencedPart struct {
 
 // CreateHandle returns a handle whose reads fail unless path has the content of file. The zero file matches any.
 func (s *Store) CreateHandle(path string, file inventory.File) *part.File {
-	return s.Cache.NewIdentifiedFile(path, file.RowCount, file.Partition, file.AttemptIDSum)
+	handle := s.Cache.NewIdentifiedFile(path, file.RowCount, file.Partition, file.AttemptIDSum)
+	handle.SetOverlay(s.packs)
+	return handle
 }
 
 func (s *Store) openPartLocked(file inventory.File) *referencedPart {
@@ -121,6 +124,7 @@ func (s *Store) Close() {
 	}
 	s.mutex.Unlock()
 	s.closeHandles(handles...)
+	s.LogFailure("close the packs", s.packs.Close())
 }
 
 // Pin keeps files from being deleted until Unpin, and returns their handles. The caller holds the group's mutex
@@ -128,14 +132,20 @@ func (s *Store) Close() {
 func (s *Store) Pin(files []inventory.File) []*part.File {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	_, handles := s.pinLocked(files)
+	_, handles := s.pinLocked(files, nil)
 	return handles
 }
 
-func (s *Store) pinLocked(files []inventory.File) ([]*referencedPart, []*part.File) {
+// pinLocked needs no lookup for a file that known, whose entries are referenced, has at the same index.
+func (s *Store) pinLocked(files []inventory.File, known []*referencedPart) ([]*referencedPart, []*part.File) {
 	entries, handles := make([]*referencedPart, len(files)), make([]*part.File, len(files))
 	for index, file := range files {
-		entry := s.openPartLocked(file)
+		var entry *referencedPart
+		if index < len(known) && known[index].handle != nil && known[index].file == file {
+			entry = known[index]
+		} else {
+			entry = s.openPartLocked(file)
+		}
 		entry.referenceCount++
 		entries[index], handles[index] = entry, entry.handle
 	}
@@ -178,7 +188,7 @@ func (s *Store) Activate(activation inventory.Activation) error {
 	s.mutex.Lock()
 	delete(s.retired, name)
 	s.mutex.Unlock()
-	return s.FS.Rename(s.GetPartPath(activation.Staged.FileName()), s.GetPartPath(name))
+	return s.packs.Activate(activation, s.GetPartPath(activation.Staged.FileName()), name)
 }
 
 // IsRetired reports whether name waits for its deletion.
@@ -198,19 +208,23 @@ func (s *Store) PinRetained() (files []inventory.File) {
 			files = append(files, file)
 		}
 	}
-	s.pinLocked(files)
+	s.pinLocked(files, nil)
 	return files
 }
 
 // RunRemovals deletes the retired files that have no references.
 func (s *Store) RunRemovals(ctx context.Context) {
-	for {
+	for compactionDue := s.compactDuePacks(ctx); ; {
 		select {
 		case <-s.removalWakeup:
+			if s.removeRetiredFiles(ctx); compactionDue == nil {
+				compactionDue = time.After(compactionDelay)
+			}
+		case <-compactionDue:
+			compactionDue = s.compactDuePacks(ctx)
 		case <-ctx.Done():
 			return
 		}
-		s.removeRetiredFiles(ctx)
 	}
 }
 
@@ -250,7 +264,7 @@ func (s *Store) listRemovable() (names []string) {
 }
 
 // moveRemovable frees name by a rename, so that the slow unlink needs no mutex. It returns the new path, or "" if
-// the file is in use again.
+// the file is in use again or was packed.
 func (s *Store) moveRemovable(name string) (path string) {
 	s.renameMutex.Lock()
 	defer s.renameMutex.Unlock()
@@ -262,8 +276,12 @@ func (s *Store) moveRemovable(name string) (path string) {
 	handle := s.takeHandleLocked(name)
 	s.mutex.Unlock()
 	s.closeHandles(handle)
-	path = s.CreateTemporaryPath()
-	s.LogFailure("remove a part", s.FS.Rename(s.GetPartPath(name), path))
+	isPacked, err := s.packs.RemovePacked(s.GetPartPath(name))
+	if !isPacked {
+		path = s.CreateTemporaryPath()
+		err = s.FS.Rename(s.GetPartPath(name), path)
+	}
+	s.LogFailure("remove a part", err)
 	s.mutex.Lock()
 	delete(s.retired, name)
 	s.mutex.Unlock()

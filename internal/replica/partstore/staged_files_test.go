@@ -20,12 +20,12 @@ import (
 func TestStartKeepsStagedFileThatFailsVerification(t *testing.T) {
 	for _, readError := range []error{syscall.EIO, syscall.EBADMSG, nil} {
 		memory, staged := vfs.NewMem(), inventory.StagedFile{Partition: "all", RowCount: 1}
-		s := &Store{Config: Config{Logger: slog.New(slog.DiscardHandler), FS: errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		s := New(Config{Logger: slog.New(slog.DiscardHandler), FS: errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileReadAt {
 				return readError
 			}
 			return nil
-		}))}}
+		}))})
 		path := s.GetPartPath(staged.FileName())
 		require.NoError(t, memory.MkdirAll(PartsDirectory, durable.DirectoryMode))
 		require.NoError(t, durable.WriteFile(memory, path, make([]byte, 1000)))
@@ -43,7 +43,7 @@ func deleteTicketPartly(t *testing.T, markerError error) (names []string, remain
 	t.Helper()
 	files := []inventory.StagedFile{{Partition: "deleted", RowCount: 1}, {Partition: "remaining", RowCount: 1}}
 	memory := vfs.NewMem()
-	s := &Store{Config: Config{Logger: slog.New(slog.DiscardHandler), FS: errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	s := New(Config{Logger: slog.New(slog.DiscardHandler), FS: errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpRename && strings.Contains(operation.Path, "remaining") {
 			return syscall.EIO
 		}
@@ -51,7 +51,7 @@ func deleteTicketPartly(t *testing.T, markerError error) (names []string, remain
 			return markerError
 		}
 		return nil
-	}))}}
+	}))})
 	s.FormatVersion = func() clusterformat.Version { return clusterformat.Version3 }
 	s.retired = map[string]inventory.File{}
 	require.NoError(t, errors.Join(memory.MkdirAll(PartsDirectory, durable.DirectoryMode), memory.MkdirAll(temporaryDirectory, durable.DirectoryMode)))

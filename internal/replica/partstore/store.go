@@ -25,6 +25,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/diskbudget"
+	"lodestone.example/lodestone.git/internal/replica/partpack"
 	"lodestone.example/lodestone.git/internal/storage/part"
 	"lodestone.example/lodestone.git/internal/storage/writecache"
 )
@@ -48,13 +49,15 @@ type Config struct {
 	Logger     *slog.Logger
 	Directory  string
 	// OnFatalError must stop the process. It reports a failed sync of the parts directory.
-	OnFatalError  func(error)
-	FormatVersion clusterformat.Source
+	OnFatalError   func(error)
+	FormatVersion  clusterformat.Source
+	MinPackedParts int // If not 0, it replaces defaultMinPackedParts.
 }
 
 // Store is a group's directories and open parts. It is safe for concurrent use.
 type Store struct {
 	Config
+	packs *partpack.FS // Config.FS, which shows the packed parts as files.
 	// damagedStagedNames lists the staged files that failed their verification at the start.
 	damagedStagedNames []string
 	// incompleteTickets has the path of each stagingMarker whose ticket lacked a whole file at the start.
@@ -66,8 +69,8 @@ type Store struct {
 	fileReferences
 }
 
-// Open lists the group's files into disk. It reads the contents of staged files only.
-func Open(config Config, disk *replication.Disk) (*Store, error) {
+// New returns a store without any I/O. Open also prepares its directories.
+func New(config Config) *Store {
 	s := &Store{
 		Config: config,
 		fileReferences: fileReferences{
@@ -75,6 +78,16 @@ func Open(config Config, disk *replication.Disk) (*Store, error) {
 			retired: map[string]inventory.File{}, removalWakeup: make(chan struct{}, 1),
 		},
 	}
+	s.packs = partpack.New(config.FS, partpack.Config{
+		Directory: s.GetPath(PartsDirectory), Cache: s.Cache, SyncDirectory: s.SyncParts, CreateTemporaryPath: s.CreateTemporaryPath,
+	})
+	s.FS = s.packs
+	return s
+}
+
+// Open lists the group's files into disk. It reads only the staged files, and the table of contents of each pack.
+func Open(config Config, disk *replication.Disk) (*Store, error) {
+	s := New(config)
 	err := s.FS.RemoveAll(s.GetPath(temporaryDirectory))
 	for _, name := range []string{temporaryDirectory, DetachedDirectory, SalvageDirectory} {
 		err = errors.Join(err, s.FS.MkdirAll(s.GetPath(name), durable.DirectoryMode))
@@ -96,6 +109,10 @@ func Open(config Config, disk *replication.Disk) (*Store, error) {
 			stagedFiles = append(stagedFiles, staged)
 		} else if marker, isMarker := parseStagingMarker(name); isMarker {
 			markers = append(markers, marker)
+		} else if isPack, isStaged := partpack.ParseName(name); isStaged { // List shows a pack only if it is damaged.
+			s.damagedStagedNames = append(s.damagedStagedNames, name)
+		} else if isPack {
+			err = errors.Join(err, s.Detach(s.GetPartPath(name), name, ReasonBroken))
 		} else if name == ProbeFile {
 			s.LogFailure("remove an interrupted probe", s.FS.Remove(s.GetPartPath(name)))
 		} else {
@@ -129,6 +146,7 @@ func (s *Store) recoverStagedFiles(files []inventory.StagedFile) (wholeFiles []i
 			wholeFiles = append(wholeFiles, staged)
 		} else {
 			s.damagedStagedNames = append(s.damagedStagedNames, staged.FileName())
+			err = errors.Join(err, s.packs.Unpack(s.GetPartPath(staged.FileName()))) // It must not be activated with the others of its pack.
 		}
 	}
 	return wholeFiles, err
@@ -161,7 +179,7 @@ func (s *Store) GetPath(elements ...string) string {
 }
 
 // GetPartPath returns the path of name in the parts directory.
-func (s *Store) GetPartPath(name string) string { return s.GetPath(PartsDirectory, name) }
+func (s *Store) GetPartPath(name string) string { return s.packs.GetPath(name) }
 
 // CreateTemporaryPath returns an unused path, whose file the next start deletes.
 func (s *Store) CreateTemporaryPath() string {

@@ -15,6 +15,7 @@ type PartitionVersion struct {
 	RowDigest        uint64 // Its term of part.Snapshot.RowDigest.
 	parts            []*referencedPart
 	referenceCount   int
+	isCached         bool
 }
 
 // AcquireCachedPartition returns a reference to the cached version of a partition, or nil unless that has inventoryVersion.
@@ -29,11 +30,30 @@ func (s *Store) AcquireCachedPartition(partitionID string, inventoryVersion uint
 	return cached
 }
 
+// ReacquirePartitions returns a reference to each of previous that is still cached and has the inventory version of its
+// index, and nil for the other indexes of inventoryVersions. It needs no lookup.
+func (s *Store) ReacquirePartitions(previous []*PartitionVersion, inventoryVersions []uint64) []*PartitionVersion {
+	versions := make([]*PartitionVersion, len(inventoryVersions))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, version := range previous[:min(len(previous), len(versions))] {
+		if version != nil && version.isCached && version.inventoryVersion == inventoryVersions[index] {
+			versions[index] = version
+			version.referenceCount++
+		}
+	}
+	return versions
+}
+
 // CreatePartition returns the only reference to a new version, which pins files.
 func (s *Store) CreatePartition(partitionID string, files []inventory.File) *PartitionVersion {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	entries, handles := s.pinLocked(files)
+	var known []*referencedPart // Inserts only append, so most files are those of the cached version.
+	if cached := s.partitions[partitionID]; cached != nil {
+		known = cached.parts
+	}
+	entries, handles := s.pinLocked(files, known)
 	return &PartitionVersion{Partition: part.NewPartition(partitionID, handles), RowDigest: computeRowDigest(files), parts: entries, referenceCount: 1}
 }
 
@@ -53,7 +73,7 @@ func (s *Store) CachePartition(version *PartitionVersion, inventoryVersion uint6
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.evictPartitionLocked(version.Partition.ID)
-	version.inventoryVersion = inventoryVersion
+	version.inventoryVersion, version.isCached = inventoryVersion, true
 	version.referenceCount++
 	s.partitions[version.Partition.ID] = version
 }
@@ -61,6 +81,7 @@ func (s *Store) CachePartition(version *PartitionVersion, inventoryVersion uint6
 func (s *Store) evictPartitionLocked(partitionID string) {
 	if cached := s.partitions[partitionID]; cached != nil {
 		delete(s.partitions, partitionID)
+		cached.isCached = false
 		s.releasePartitionLocked(cached)
 	}
 }

@@ -21,7 +21,7 @@ import (
 // The limits of one InsertRequest, which keep its log entry within one registry transaction.
 const (
 	MaxBlockCount = 2000
-	MaxPartCount  = 2000
+	MaxPartCount  = 4000
 )
 
 // minThrottledSaveTime covers the longest delay of a grant, and the write that follows it.

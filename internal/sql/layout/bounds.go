@@ -3,6 +3,7 @@ package layout
 import (
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -15,12 +16,14 @@ import (
 
 const (
 	dayFormat, monthFormat = "20060102", "200601"
+	// secondsFormat marks an ID that is a Unix time, less than a day before the rows.
+	secondsFormat = "seconds"
 	// Outside these years a calendar function can saturate, and a bound may not fit its type.
 	minBoundedYear, maxBoundedYear = 1971, 2099
 	secondsPerDay                  = 24 * 60 * 60
 )
 
-// calendarKey is a partition key whose ID is the day or the month of one column.
+// calendarKey is a partition key whose ID is the hour, the day or the month of one column.
 type calendarKey struct {
 	idFormat string
 	// columns holds the indexes of that column and of the others that have the same day in every row.
@@ -51,6 +54,11 @@ func (l *Layout) findCalendarKey(key sql.Expression) calendarKey {
 		functionName == "toDate" && kind != column.KindDateTime64, // A DateTime64 can overflow a Date.
 		functionName == "" && kind == column.KindDate:
 		return calendarKey{dayFormat, l.listSameDayColumns(input)}
+	case kind != column.KindDateTime || functionName != "toStartOfHour" && functionName != "toStartOfDay":
+	case l.table.GetPartitionFunctionVersion() < schema.FunctionVersion4: // Older releases did not check the other columns for this key.
+		return calendarKey{secondsFormat, []int{input}}
+	default:
+		return calendarKey{secondsFormat, l.listSameDayColumns(input)}
 	}
 	return calendarKey{}
 }
@@ -100,13 +108,13 @@ func (l *Layout) checkSameDayColumns(supplied []column.Vector, block *column.Blo
 
 // GetPartitionBounds returns one range that contains the values of column id in a partition, derived from
 // partitionID alone. It has a margin of one day, which covers every time zone. found is false unless the key is
-// the day or the month of that column.
+// the hour, the day or the month of that column.
 func (l *Layout) GetPartitionBounds(partitionID string, id schema.ColumnID) (minimum, maximum column.Vector, found bool) {
 	key, index := l.calendarKey, l.findColumn(id)
 	if !slices.Contains(key.columns, index) {
 		return nil, nil, false
 	}
-	start, err := time.Parse(key.idFormat, partitionID)
+	start, err := key.parseID(partitionID)
 	if err != nil || start.Year() < minBoundedYear || start.Year() > maxBoundedYear {
 		return nil, nil, false
 	}
@@ -116,6 +124,14 @@ func (l *Layout) GetPartitionBounds(partitionID string, id schema.ColumnID) (min
 	}
 	valueType := l.fields[index].Type
 	return createTimeValue(valueType, start.Unix()-secondsPerDay), createTimeValue(valueType, end.Unix()+secondsPerDay), true
+}
+
+func (k calendarKey) parseID(partitionID string) (time.Time, error) {
+	if k.idFormat != secondsFormat {
+		return time.Parse(k.idFormat, partitionID)
+	}
+	seconds, err := strconv.ParseInt(partitionID, 10, 64)
+	return time.Unix(seconds, 0).UTC(), err
 }
 
 func createTimeValue(t *column.Type, unixSeconds int64) column.Vector {

@@ -22,15 +22,16 @@ func TestPartitionBoundsContainTheRowsOfEveryTimeZone(t *testing.T) {
 			return otherNames
 		}
 		for key, expectedNames := range map[string][]string{
-			"toYYYYMM(time)":   both,
-			"toYYYYMMDD(time)": both,
-			"toDate(time)":     selectIf(timeType.Kind != column.KindDateTime64, both, nil),
-			"time":             selectIf(timeType.Kind == column.KindDate, both, nil),
-			"day":              selectIf(timeType.Kind == column.KindDateTime, both, []string{"day"}),
-			"toYYYYMM(day)":    selectIf(timeType.Kind == column.KindDateTime, both, []string{"day"}),
-			"supplied_day":     {"supplied_day"},
-			"later_day":        {"later_day"},
-			"toMonday(time)":   nil, "toYYYYMMDD(time + INTERVAL 9 DAY)": nil,
+			"toYYYYMM(time)":                  both,
+			"toYYYYMMDD(time)":                both,
+			"toDate(time)":                    selectIf(timeType.Kind != column.KindDateTime64, both, nil),
+			"time":                            selectIf(timeType.Kind == column.KindDate, both, nil),
+			"day":                             selectIf(timeType.Kind == column.KindDateTime, both, []string{"day"}),
+			"toYYYYMM(day)":                   selectIf(timeType.Kind == column.KindDateTime, both, []string{"day"}),
+			"toStartOfHour(toDateTime(time))": nil,
+			"supplied_day":                    {"supplied_day"},
+			"later_day":                       {"later_day"},
+			"toMonday(time)":                  nil, "toYYYYMMDD(time + INTERVAL 9 DAY)": nil,
 		} {
 			compiled := mustCompile(t, &schema.Table{PartitionBy: []string{key}, Columns: []schema.Column{
 				{ID: 7, Name: "time", Type: timeType},
@@ -42,6 +43,26 @@ func TestPartitionBoundsContainTheRowsOfEveryTimeZone(t *testing.T) {
 			for unixSeconds := int64(march2 - 4*secondsPerDay); unixSeconds < march2+secondsPerDay; unixSeconds += 1799 {
 				if names := listBoundedColumns(t, compiled, createTimeValue(timeType, unixSeconds)); !slices.Equal(names, expectedNames) {
 					t.Fatalf("%s of %s bounds the columns %q, expected %q", key, typeName, names, expectedNames)
+				}
+			}
+		}
+	}
+}
+
+func TestBoundsOfHourlyPartitions(t *testing.T) {
+	for _, zone := range []string{"UTC", "Pacific/Kiritimati", "Etc/GMT+12", "Australia/Lord_Howe", "America/Santiago"} {
+		timeType, err := column.ParseType("DateTime('" + zone + "')")
+		require.NoError(t, err)
+		for functionVersion, expectedNames := range map[int][]string{0: {"time"}, schema.CurrentFunctionVersion: {"time", "day"}} {
+			for _, key := range []string{"toStartOfHour(time)", "toStartOfDay(time)"} {
+				compiled := mustCompile(t, &schema.Table{PartitionBy: []string{key}, PartitionFunctionVersion: functionVersion, Columns: []schema.Column{
+					{ID: 7, Name: "time", Type: timeType},
+					{ID: 1, Name: "day", Type: column.Date, DefaultKind: schema.Materialized, Expression: "toDate(time)"},
+				}})
+				for unixSeconds := int64(march2); unixSeconds < march2+40*secondsPerDay; unixSeconds += 1799 { // The last two zones end their summer time.
+					if names := listBoundedColumns(t, compiled, createTimeValue(timeType, unixSeconds)); !slices.Equal(names, expectedNames) {
+						t.Fatalf("%s in %s bounds the columns %q, expected %q", key, zone, names, expectedNames)
+					}
 				}
 			}
 		}

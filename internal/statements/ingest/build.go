@@ -13,6 +13,10 @@ import (
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
+// A part of up to maxSharedBufferRows follows the previous one in its buffer, until that has sharedBufferBytes. A buffer
+// from the pool can have megabytes, and a batch of late rows has thousands of parts.
+const maxSharedBufferRows, sharedBufferBytes = 1000, 1 << 20
+
 var partBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // partSource is the rows of one part, grouped by insert.
@@ -49,16 +53,23 @@ func buildParts(requests []*commitRequest, selections []shard.Selection) ([]shar
 			partBuffers.Put(buffer)
 		}
 	}
+	builder := part.AcquireBuilder()
+	defer builder.Release()
 	for _, id := range slices.Sorted(maps.Keys(sources)) {
-		source := sources[id]
-		buffer := partBuffers.Get().(*[]byte)
-		var err error
-		if *buffer, err = part.Build((*buffer)[:0], source.identity, source.blocks...); err != nil {
+		source, start := sources[id], 0
+		if last := len(buffers) - 1; last >= 0 && source.result.RowCount <= maxSharedBufferRows && len(*buffers[last]) < sharedBufferBytes {
+			start = len(*buffers[last])
+		} else {
+			buffers = append(buffers, partBuffers.Get().(*[]byte))
+		}
+		buffer := buffers[len(buffers)-1]
+		data, err := builder.Build((*buffer)[:start], source.identity, part.CompressionAuto, source.blocks...)
+		if err != nil {
 			release()
 			return nil, nil, err
 		}
-		source.result.Data = *buffer
-		parts, buffers = append(parts, source.result), append(buffers, buffer)
+		*buffer, source.result.Data = data, data[start:]
+		parts = append(parts, source.result)
 	}
 	builtParts.Add(float64(len(parts)))
 	return parts, release, nil

@@ -8,7 +8,6 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/replica/shard"
-	"lodestone.example/lodestone.git/internal/sql/layout"
 	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
 )
 
@@ -230,20 +229,20 @@ func (q *queue) takeBatch(maxBatchBytes int64) (batch []*commitRequest) {
 	var shareCount, partitionIDBytes int
 	partitionIDs := map[string]bool{}
 	q.requests = slices.DeleteFunc(q.requests, func(request *commitRequest) bool {
-		// The test counts each partition of request as a new one.
-		addedCount := len(request.partitions)
-		fitsEntry := shard.FitsEntry(len(batch)+1, len(partitionIDs)+addedCount, shareCount+addedCount,
-			partitionIDBytes+addedCount*layout.MaximumPartitionIDLength)
+		addedCount, newCount, newIDBytes := len(request.partitions), 0, 0
+		for _, partition := range request.partitions {
+			if !partitionIDs[partition.id] {
+				newCount, newIDBytes = newCount+1, newIDBytes+len(partition.id)
+			}
+		}
+		fitsEntry := shard.FitsEntry(len(batch)+1, len(partitionIDs)+newCount, shareCount+addedCount, partitionIDBytes+newIDBytes)
 		if len(batch) > 0 && (sizeBytes+request.sizeBytes > maxBatchBytes || !fitsEntry) {
 			return false
 		}
 		for _, partition := range request.partitions {
-			if !partitionIDs[partition.id] {
-				partitionIDs[partition.id] = true
-				partitionIDBytes += len(partition.id)
-			}
+			partitionIDs[partition.id] = true
 		}
-		shareCount += addedCount
+		shareCount, partitionIDBytes = shareCount+addedCount, partitionIDBytes+newIDBytes
 		batch, sizeBytes = append(batch, request), sizeBytes+request.sizeBytes
 		return true
 	})

@@ -29,8 +29,10 @@ type SymbolCensus struct {
 
 // Add counts rowCount rows of a String column whose encoded dictionary is dictionaryData, or nil if it was not read.
 func (c *SymbolCensus) Add(dictionaryData []byte, rowCount int) {
+	if c.rowCount += rowCount; len(dictionaryData) == 0 {
+		return
+	}
 	cursor := NewCursor(dictionaryData)
-	c.rowCount += rowCount
 	tableData := readSymbolTable(&cursor)
 	if tableData == nil {
 		return

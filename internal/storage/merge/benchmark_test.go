@@ -98,7 +98,7 @@ func BenchmarkRun(b *testing.B) {
 		partCount, rowCount int
 		compression         part.Compression
 	}{
-		{events, 100, 100, auto}, {events, 100, 1000, auto}, {events, 100, 10_000, auto},
+		{events, 50, 2, auto}, {events, 100, 100, auto}, {events, 100, 1000, auto}, {events, 100, 10_000, auto},
 		{events, 100, 10_000, part.CompressionNone}, {events, 100, 10_000, part.CompressionZstd},
 		{events, 8, 30_000, auto}, {events, 16, 30_000, auto}, {events, 32, 30_000, auto}, {events, 100, 30_000, auto},
 		{events, 10, 1_000_000, auto}, {events, 60, 300_000, auto},

@@ -45,8 +45,14 @@ func (p *SegmentPlan) AddRows(count, rowBytes int) int {
 	return count
 }
 
-// builder holds the buffers of Build.
-type builder struct {
+// Builder builds one part after another, and describes their table only once. The table must not change until Release.
+type Builder struct {
+	table *schema.Table
+	// emptyVectors has a vector for each column of table.
+	emptyVectors []column.Vector
+	// schemas has the description of a part of table with one insert and with several, or nil.
+	schemas [2]*encodedSchema
+
 	writer        Writer
 	sorter        sortkey.Sorter
 	plan          SegmentPlan
@@ -56,7 +62,7 @@ type builder struct {
 	insertIndexes column.Fixed[uint32]
 }
 
-var idleBuilders = bufferstack.Stack[builder]{IdleTimeout: 5 * time.Second}
+var idleBuilders = bufferstack.Stack[Builder]{IdleTimeout: 5 * time.Second}
 
 // Build sorts the rows of blocks by the table's sort key and appends one part to buffer. A block has one vector for
 // each of the table's columns, and the rows are grouped by insert in the order of identity.Inserts. Rows with equal
@@ -67,19 +73,38 @@ func Build(buffer []byte, identity Identity, blocks ...*column.Block) ([]byte, e
 
 // BuildWithCompression is Build with a choice of compression.
 func BuildWithCompression(buffer []byte, identity Identity, compression Compression, blocks ...*column.Block) ([]byte, error) {
-	totalRows, sizeBytes, err := checkBlocks(identity, blocks)
+	b := AcquireBuilder()
+	defer b.Release()
+	return b.Build(buffer, identity, compression, blocks...)
+}
+
+// AcquireBuilder returns a builder from a pool.
+func AcquireBuilder() *Builder { return idleBuilders.Get() }
+
+// Release returns the builder to the pool.
+func (b *Builder) Release() {
+	b.writer.Release()
+	b.table, b.emptyVectors, b.schemas = nil, nil, [2]*encodedSchema{}
+	idleBuilders.Put(b)
+}
+
+// Build is BuildWithCompression.
+func (b *Builder) Build(buffer []byte, identity Identity, compression Compression, blocks ...*column.Block) ([]byte, error) {
+	if b.table != identity.Table {
+		b.table, b.schemas = identity.Table, [2]*encodedSchema{}
+		b.emptyVectors = column.MapSlice(b.table.Columns, func(definition schema.Column) column.Vector { return column.NewVector(definition.Type) })
+	}
+	totalRows, sizeBytes, err := b.checkBlocks(identity, blocks)
 	if err != nil {
 		return nil, err
 	}
-	b := idleBuilders.Get()
-	writer := &b.writer
-	defer idleBuilders.Put(b)
-	defer writer.Release()
+	writer, schemaIndex := &b.writer, column.ToByte(len(identity.Inserts) > 1)
 	// A part is usually less than half the size of its values.
 	if err := writer.begin(column.Grow(buffer, sizeBytes/2), identity, compression); err != nil {
 		return nil, err
 	}
 	table := identity.Table
+	writer.schema = b.schemas[schemaIndex]
 	keys := make([]sortkey.Column, len(table.SortKey))
 	for position, id := range table.SortKey {
 		index := findColumnIndex(table, id)
@@ -107,6 +132,7 @@ func BuildWithCompression(buffer []byte, identity Identity, compression Compress
 	if _, err := writer.Finish(); err != nil {
 		return nil, err
 	}
+	b.schemas[schemaIndex] = writer.schema
 	return writer.buffer, nil
 }
 
@@ -119,7 +145,7 @@ func findColumnIndex(table *schema.Table, id schema.ColumnID) int {
 }
 
 // checkBlocks returns the row count of blocks and the size of their values.
-func checkBlocks(identity Identity, blocks []*column.Block) (rowCount, sizeBytes int, err error) {
+func (b *Builder) checkBlocks(identity Identity, blocks []*column.Block) (rowCount, sizeBytes int, err error) {
 	table, insertRows := identity.Table, uint64(0)
 	for _, id := range table.SortKey {
 		if findColumnIndex(table, id) < 0 {
@@ -133,9 +159,8 @@ func checkBlocks(identity Identity, blocks []*column.Block) (rowCount, sizeBytes
 		rowCount, sizeBytes = rowCount+block.RowCount, sizeBytes+block.SizeBytes()
 	}
 	for index, definition := range table.Columns {
-		expected := column.NewVector(definition.Type)
 		for _, block := range blocks {
-			if err := checkVector(definition, expected, block.Vectors[index], block.RowCount); err != nil {
+			if err := checkVector(definition, b.emptyVectors[index], block.Vectors[index], block.RowCount); err != nil {
 				return 0, 0, err
 			}
 		}
@@ -149,7 +174,7 @@ func checkBlocks(identity Identity, blocks []*column.Block) (rowCount, sizeBytes
 	return rowCount, sizeBytes, nil
 }
 
-func (b *builder) fillInsertIndexes(inserts []Insert) column.Vector {
+func (b *Builder) fillInsertIndexes(inserts []Insert) column.Vector {
 	indexes := b.insertIndexes.Values[:0]
 	for index, insert := range inserts {
 		indexes = column.AppendRepeated(indexes, uint32(index), int(insert.RowCount))
@@ -160,7 +185,7 @@ func (b *builder) fillInsertIndexes(inserts []Insert) column.Vector {
 
 // measureRows sets rowSizes to the size of each row's largest value. If no granule can reach its byte limit, it
 // leaves rowSizes empty. It returns a size to assume for each row in the columns that rowSizes does not cover.
-func (b *builder) measureRows(blocks []*column.Block, rowCount int) (rowBytes int) {
+func (b *Builder) measureRows(blocks []*column.Block, rowCount int) (rowBytes int) {
 	b.rowSizes = b.rowSizes[:0]
 	for index := range blocks[0].Vectors {
 		longest := 0
@@ -219,7 +244,7 @@ func measureValues(vector column.Vector, start, end int) int {
 }
 
 // planSegment plans a segment for a prefix of rows, and returns the length of that prefix.
-func (b *builder) planSegment(rows []uint32, rowBytes int) int {
+func (b *Builder) planSegment(rows []uint32, rowBytes int) int {
 	b.plan.Reset()
 	if len(b.rowSizes) == 0 {
 		return b.plan.AddRows(len(rows), rowBytes)

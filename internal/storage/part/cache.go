@@ -79,7 +79,7 @@ func (c *Cache) acquireDescriptor(owner *File) (*descriptor, error) {
 		return open, nil
 	}
 	c.mutex.Unlock()
-	file, err := c.openFile(owner.path)
+	file, err := c.openFile(owner)
 	if err != nil {
 		return nil, err
 	}

@@ -63,6 +63,17 @@ func (l *rangeList) appendWithoutBounds(flags RangeFlags) {
 	}
 }
 
+// appendFlags begins a range of a column of type t. The caller appends its bounds.
+func (l *rangeList) appendFlags(flags RangeFlags, t *column.Type) {
+	if l.valueType == nil {
+		l.valueType = t.WithNullable(false)
+		l.Minimum, l.Maximum = column.NewVector(l.valueType), column.NewVector(l.valueType)
+		column.AppendDefaults(l.Minimum, l.valueType, len(l.Flags))
+		column.AppendDefaults(l.Maximum, l.valueType, len(l.Flags))
+	}
+	l.Flags = append(l.Flags, flags)
+}
+
 // appendEncoded appends the count ranges that appendRange wrote to data.
 func (l *rangeList) appendEncoded(data []byte, t *column.Type, count int) error {
 	cursor := codec.NewCursor(data)
@@ -73,13 +84,7 @@ func (l *rangeList) appendEncoded(data []byte, t *column.Type, count int) error 
 			l.appendWithoutBounds(flags)
 			continue
 		}
-		if l.valueType == nil {
-			l.valueType = t.WithNullable(false)
-			l.Minimum, l.Maximum = column.NewVector(l.valueType), column.NewVector(l.valueType)
-			column.AppendDefaults(l.Minimum, l.valueType, len(l.Flags))
-			column.AppendDefaults(l.Maximum, l.valueType, len(l.Flags))
-		}
-		l.Flags = append(l.Flags, flags)
+		l.appendFlags(flags, t)
 		readBound(&cursor, l.Minimum)
 		readBound(&cursor, l.Maximum)
 	}

@@ -66,9 +66,9 @@ func (m *readMonitor) checkReads(now time.Time) error {
 // It measures both from the call that first sees them, so it must be called regularly.
 func (c *Cache) CheckReads() error { return c.monitor.checkReads(time.Now()) }
 
-func (c *Cache) openFile(path string, options ...vfs.OpenOption) (vfs.File, error) {
+func (c *Cache) openFile(owner *File, options ...vfs.OpenOption) (vfs.File, error) {
 	generation := c.monitor.beginRead()
-	file, err := c.fs.Open(path, options...)
+	file, err := owner.open(options...)
 	if c.monitor.finishRead(generation, err); err != nil {
 		return nil, err
 	}

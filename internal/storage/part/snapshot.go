@@ -95,6 +95,8 @@ type Snapshot struct {
 	Stale         bool
 	Release       func()
 	ReportCorrupt func(*File, error)
+	// KeyBounds, if not nil, is shared by snapshots whose Partitions have the same IDs and bounds.
+	KeyBounds *KeyBoundsCache
 	// Index is the log index up to which the snapshot has files. RowDigest is equal for snapshots of a shard that have the same
 	// inserts, however their replicas have merged them.
 	Index, RowDigest uint64
@@ -125,4 +127,32 @@ func (s *Snapshot) RestrictInserts(selectInserts func(*File) ([]bool, error)) {
 		}
 		return both, nil
 	}
+}
+
+// KeyBoundsCache holds the results of Snapshot.GetKeyBounds. The zero value is empty.
+type KeyBoundsCache struct {
+	rangesByColumn sync.Map // schema.ColumnID to Ranges.
+}
+
+// GetKeyBounds returns the result of Partition.GetKeyBounds for each of Partitions, so that one pass can prune them all.
+func (s *Snapshot) GetKeyBounds(id schema.ColumnID) (Ranges, error) {
+	cache := cmp.Or(s.KeyBounds, &KeyBoundsCache{})
+	if cached, isCached := cache.rangesByColumn.Load(id); isCached {
+		return cached.(Ranges), nil
+	}
+	var list rangeList
+	for _, partition := range s.Partitions {
+		bounds, err := partition.GetKeyBounds(id)
+		if err != nil {
+			return Ranges{}, err
+		} else if bounds.Minimum == nil {
+			list.appendWithoutBounds(bounds.Flags[0])
+			continue
+		}
+		list.appendFlags(bounds.Flags[0], s.Table.FindColumnByID(id).Type)
+		list.Minimum.AppendRange(bounds.Minimum, 0, 1)
+		list.Maximum.AppendRange(bounds.Maximum, 0, 1)
+	}
+	cache.rangesByColumn.Store(id, list.Ranges)
+	return list.Ranges, nil
 }

@@ -11,10 +11,19 @@ import (
 // layout share a vector, which so stays in the processor's cache. The zero value is ready for use.
 type VectorCache struct {
 	vectors map[vectorKey]column.Vector
+	// smallVectors has the results for up to smallRowCount rows since the last larger one. A search of vectors would cost more than those rows.
+	smallVectors map[typedRole]column.Vector
 }
 
 // ValueRole is the role of the column that is being written. The other roles are positions in the sort key.
 const ValueRole = -1
+
+const smallRowCount, maximumSmallVectors = 1024, 1024
+
+type typedRole struct {
+	role      int
+	valueType *column.Type
+}
 
 type vectorKey struct {
 	role       int
@@ -25,6 +34,22 @@ type vectorKey struct {
 // GetVector returns an empty vector like codec.NewVector, for about rowCount rows. It stays valid until the next
 // call with that role.
 func (c *VectorCache) GetVector(role int, t *column.Type, rowCount int) column.Vector {
+	if rowCount > smallRowCount {
+		c.smallVectors = nil
+		return c.findVector(role, t, rowCount)
+	}
+	if vector := c.smallVectors[typedRole{role, t}]; vector != nil {
+		return codec.ResetVector(vector)
+	}
+	if c.smallVectors == nil || len(c.smallVectors) >= maximumSmallVectors {
+		c.smallVectors = map[typedRole]column.Vector{}
+	}
+	vector := c.findVector(role, t, rowCount)
+	c.smallVectors[typedRole{role, t}] = vector
+	return vector
+}
+
+func (c *VectorCache) findVector(role int, t *column.Type, rowCount int) column.Vector {
 	// Tables with many distinct types must not keep a segment of each.
 	const maximumRetainedBytes = 2 * MaximumSegmentBytes
 	vector, retainedBytes := codec.NewVector(t), 0
@@ -39,6 +64,7 @@ func (c *VectorCache) GetVector(role int, t *column.Type, rowCount int) column.V
 	}
 	if c.vectors == nil || retainedBytes > maximumRetainedBytes {
 		c.vectors = map[vectorKey]column.Vector{}
+		clear(c.smallVectors)
 	}
 	c.vectors[key] = vector
 	switch v := vector.(type) {

@@ -17,22 +17,33 @@ const filesPerWorker = 64
 // retains only the files that the scan can still read.
 type partitionScan struct {
 	*part.Partition
-	index            int // In Snapshot.Partitions.
+	index            int          // In Snapshot.Partitions.
+	undecided        conditionSet // After the pruning by its key.
 	pendingTaskCount atomic.Int64
 }
 
-// selectPartitions returns the partitions whose key can satisfy the filter, and releases the others.
+// selectPartitions returns the partitions whose key can satisfy the filter, and releases the others. It tries the bounds of all at
+// once first, because after a start the exact ranges cost a read of every file's footer (journal/999-nodes.md).
 func (s *scanner) selectPartitions(ctx context.Context, threadCount int) ([]*partitionScan, error) {
 	partitions, fileCount := s.Snapshot.Partitions, 0
-	for _, partition := range partitions {
-		fileCount += len(partition.Files)
+	candidates, err := s.newWorker(ctx, nil).prune(s.Snapshot.GetKeyBounds, len(partitions), 1<<len(s.conditions)-1)
+	if err != nil {
+		return nil, err
 	}
-	selected := make([]*partitionScan, len(partitions))
-	workerCount := min(threadCount, len(partitions), fileCount/filesPerWorker+1)
-	err := operator.RunWorkers(ctx, workerCount, func(ctx context.Context, workerIndex int) error {
+	for index, next := 0, 0; index < len(partitions); index++ {
+		if next < len(candidates) && candidates[next].index == index {
+			fileCount, next = fileCount+len(partitions[index].Files), next+1
+		} else {
+			s.releasePartition(index)
+		}
+	}
+	selected := make([]*partitionScan, len(candidates))
+	workerCount := min(threadCount, len(candidates), fileCount/filesPerWorker+1)
+	err = operator.RunWorkers(ctx, workerCount, func(ctx context.Context, workerIndex int) error {
 		w := s.newWorker(ctx, nil)
-		for index := workerIndex; index < len(partitions) && ctx.Err() == nil; index += workerCount {
-			ranges, err := w.pruneByPartitionKey(partitions[index])
+		for position := workerIndex; position < len(candidates) && ctx.Err() == nil; position += workerCount {
+			index := candidates[position].index
+			ranges, err := w.pruneByPartitionKey(partitions[index], candidates[position].undecided)
 			if err != nil {
 				return err
 			}
@@ -41,27 +52,22 @@ func (s *scanner) selectPartitions(ctx context.Context, threadCount int) ([]*par
 				s.releasePartition(index)
 				continue
 			}
-			selected[index] = &partitionScan{Partition: partitions[index], index: index}
-			selected[index].pendingTaskCount.Store(1)
+			selected[position] = &partitionScan{Partition: partitions[index], index: index, undecided: ranges[0].undecided}
+			selected[position].pendingTaskCount.Store(1)
 		}
 		return ctx.Err()
 	})
 	return slices.DeleteFunc(selected, func(partition *partitionScan) bool { return partition == nil }), err
 }
 
-// pruneByPartitionKey tries the bounds first, because after a start the exact ranges cost a read of every file's
-// footer (journal/999-nodes.md). It leaves the other columns to splitPartition, which a LIMIT can make unnecessary.
-func (w *worker) pruneByPartitionKey(partition *part.Partition) ([]selectedRange, error) {
-	selected, err := w.prune(partition.GetKeyBounds, 1, 1<<len(w.conditions)-1)
-	if len(selected) == 0 {
-		return nil, err
-	}
+// pruneByPartitionKey leaves the other columns to splitPartition, which a LIMIT can make unnecessary.
+func (w *worker) pruneByPartitionKey(partition *part.Partition, undecided conditionSet) ([]selectedRange, error) {
 	return w.prune(func(id schema.ColumnID) (part.Ranges, error) {
 		if slices.Contains(w.partitionKeyColumns, id) {
 			return partition.GetRanges(id), nil
 		}
 		return partition.GetKeyBounds(id)
-	}, 1, selected[0].undecided)
+	}, 1, undecided)
 }
 
 // finishTask replaces finished by its subtasks.

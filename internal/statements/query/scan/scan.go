@@ -159,7 +159,7 @@ func (s *scanner) run(ctx context.Context, threadCount int, newConsumer func() o
 	rowCount := uint64(0)
 	var tasks []task
 	for _, partition := range s.orderPartitions(partitions) {
-		tasks = append(tasks, task{partition: partition, undecided: 1<<len(s.conditions) - 1})
+		tasks = append(tasks, task{partition: partition, undecided: partition.undecided})
 		for index := 0; index < len(partition.Files) && rowCount < uint64(threadCount)*part.MaximumGranuleRows; index++ {
 			rowCount += partition.Files[index].RowCount()
 		}

@@ -1,0 +1,371 @@
+// Package partpack stores the small parts of one ticket in one file, a pack, and shows them as files under their usual names.
+//
+// An insert with late rows has a part of a few rows in each of hundreds of partitions. A pack needs one create, one sync and one
+// rename for all of them. The rest of the replica works with the names of an FS, and does not know which parts are packed.
+//
+// A packed part can be read, activated and removed. Before it is renamed otherwise or linked, the pack becomes ordinary files.
+// After a restart, an FS can differ from a directory of ordinary files in two ways, both of which a crash can also cause there:
+//
+//   - A removed part returns, until its pack is deleted or compacted.
+//   - If one part of a pack was activated, all are.
+package partpack
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// FS is a file system in which one directory can have packs. It shows their parts once List has found them. It is safe for concurrent use.
+type FS struct {
+	vfs.FS
+	config Config
+	prefix string // Of the paths in config.Directory.
+
+	// mutex guards the maps. It follows the mutex of a pack, and no disk call runs under it.
+	mutex   sync.Mutex
+	members map[string]*member // By the name that is shown.
+	packs   map[packName]*pack
+}
+
+// Config configures an FS.
+type Config struct {
+	Directory string
+	Cache     *part.Cache // Keeps packs open. It must read the same files as the FS.
+	// SyncDirectory makes the names in Directory durable.
+	SyncDirectory func() error
+	// CreateTemporaryPath returns an unused path outside Directory, whose file the next start deletes.
+	CreateTemporaryPath func() string
+}
+
+type pack struct {
+	// mutex guards the file, the fields below and those of the members.
+	mutex     sync.RWMutex
+	name      packName
+	path      string
+	reader    *part.File // Of path.
+	members   []*member
+	liveCount int
+	removedAt time.Time // Of the first removed member that the file still has, or zero.
+}
+
+// member is a part in a pack.
+type member struct {
+	Entry
+	pack *pack
+	name string // Empty after its removal. A change needs both mutexes.
+}
+
+// New returns filesystem with the packs of config.Directory. It performs no I/O.
+func New(filesystem vfs.FS, config Config) *FS {
+	prefix := strings.TrimSuffix(filesystem.PathJoin(config.Directory, "x"), "x")
+	return &FS{FS: filesystem, config: config, prefix: prefix, members: map[string]*member{}, packs: map[packName]*pack{}}
+}
+
+// GetPath returns the path of name in the directory.
+func (f *FS) GetPath(name string) string { return f.prefix + name }
+
+// Close closes the open packs. A later read opens one again.
+func (f *FS) Close() (err error) {
+	for _, p := range f.listPacks() {
+		p.mutex.RLock()
+		err = errors.Join(err, p.reader.Retire())
+		p.mutex.RUnlock()
+	}
+	return err
+}
+
+func (f *FS) listPacks() []*pack {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.Collect(maps.Values(f.packs))
+}
+
+// Unwrap implements vfs.FS.
+func (f *FS) Unwrap() vfs.FS { return f.FS }
+
+func (f *FS) findMember(path string) *member {
+	name, isInDirectory := strings.CutPrefix(path, f.prefix)
+	if !isInDirectory {
+		return nil
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.members[name]
+}
+
+// lockMember returns the member at path with its pack locked for a change, or nil.
+func (f *FS) lockMember(path string) *member {
+	for {
+		m := f.findMember(path)
+		if m == nil {
+			return nil
+		}
+		if m.pack.mutex.Lock(); m.name == path[len(f.prefix):] {
+			return m
+		}
+		m.pack.mutex.Unlock()
+	}
+}
+
+// viewMember calls view with the member at path, which stays unchanged meanwhile. It reports whether there is one.
+func (f *FS) viewMember(path string, view func(*member)) bool {
+	for {
+		m := f.findMember(path)
+		if m == nil {
+			return false
+		}
+		m.pack.mutex.RLock()
+		isCurrent := m.name == path[len(f.prefix):]
+		if isCurrent {
+			view(m)
+		}
+		if m.pack.mutex.RUnlock(); isCurrent {
+			return true
+		}
+	}
+}
+
+// GetStoredPath returns the path of the file that has the bytes of path: its pack, or path itself.
+func (f *FS) GetStoredPath(path string) string {
+	f.viewMember(path, func(m *member) { path = m.pack.path })
+	return path
+}
+
+// Open implements vfs.FS.
+func (f *FS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.OpenIn(f.FS, path, options...)
+}
+
+// OpenIn returns a copy of a packed part in memory, and opens any other path in base. If the pack is truncated, so is the part.
+// With options, it opens the pack again.
+func (f *FS) OpenIn(base vfs.FS, path string, options ...vfs.OpenOption) (vfs.File, error) {
+	var data []byte
+	var err error
+	if !f.viewMember(path, func(m *member) { data, err = readMember(base, m, options) }) {
+		return base.Open(path, options...)
+	} else if err != nil {
+		return nil, err
+	}
+	return vfs.NewMemFile(data), nil
+}
+
+func readMember(base vfs.FS, m *member, options []vfs.OpenOption) ([]byte, error) {
+	if len(options) == 0 {
+		return readEntry(m.pack.reader, m.Entry)
+	}
+	file, err := base.Open(m.pack.path, options...)
+	if err != nil {
+		return nil, err
+	}
+	data, err := readEntry(file, m.Entry)
+	return data, errors.Join(err, file.Close())
+}
+
+func readEntry(file io.ReaderAt, entry Entry) ([]byte, error) {
+	data := make([]byte, entry.SizeBytes)
+	count, err := file.ReadAt(data, entry.Offset)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return data[:count], err
+}
+
+// memberInfo has the size of a member, and otherwise describes its pack.
+type memberInfo struct {
+	vfs.FileInfo
+	sizeBytes int64
+}
+
+func (i memberInfo) Size() int64 { return i.sizeBytes }
+
+// Stat implements vfs.FS.
+func (f *FS) Stat(path string) (vfs.FileInfo, error) {
+	var info memberInfo
+	var err error
+	if !f.viewMember(path, func(m *member) {
+		info.sizeBytes = m.SizeBytes
+		info.FileInfo, err = f.FS.Stat(m.pack.path)
+	}) {
+		return f.FS.Stat(path)
+	} else if err != nil {
+		return nil, err
+	}
+	return info, nil
+}
+
+// Create replaces a packed part by an ordinary file.
+func (f *FS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if _, err := f.RemovePacked(path); err != nil {
+		return nil, err
+	}
+	return f.FS.Create(path, category)
+}
+
+// Remove implements vfs.FS.
+func (f *FS) Remove(path string) error {
+	if isPacked, err := f.RemovePacked(path); isPacked {
+		return err
+	}
+	return f.FS.Remove(path)
+}
+
+// RemovePacked removes path if it is packed, and reports whether it was. The last part of a pack takes the pack with it.
+func (f *FS) RemovePacked(path string) (isPacked bool, err error) {
+	m := f.lockMember(path)
+	if m == nil {
+		return false, nil
+	}
+	defer m.pack.mutex.Unlock()
+	return true, f.removeMember(m)
+}
+
+// Rename implements vfs.FS.
+func (f *FS) Rename(oldPath, newPath string) error {
+	if err := f.Unpack(oldPath); err != nil {
+		return err
+	}
+	replaced := f.lockMember(newPath)
+	if replaced == nil {
+		return f.FS.Rename(oldPath, newPath)
+	}
+	defer replaced.pack.mutex.Unlock()
+	if err := f.FS.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	// The removal can delete the pack, which no crash may keep without the new file.
+	if err := f.config.SyncDirectory(); err != nil {
+		return err
+	}
+	return f.removeMember(replaced)
+}
+
+// Link implements vfs.FS, for a newPath outside the directory.
+func (f *FS) Link(oldPath, newPath string) error {
+	if err := f.Unpack(oldPath); err != nil {
+		return err
+	}
+	return f.FS.Link(oldPath, newPath)
+}
+
+// List shows the parts of each pack in its place, and a pack whose table of contents is damaged as itself. It takes account of
+// the packs that something else has added or deleted. An ordinary file hides the part of a new pack that has its name.
+func (f *FS) List(directory string) ([]string, error) {
+	if directory != f.config.Directory {
+		return f.FS.List(directory)
+	}
+	// A part that is unpacked meanwhile is in the first list of members or in that of the directory.
+	f.mutex.Lock()
+	members, absentPacks := maps.Clone(f.members), maps.Clone(f.packs)
+	f.mutex.Unlock()
+	storedNames, err := f.FS.List(directory)
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	var newPacks []packName
+	for _, text := range storedNames {
+		name, isPack := parsePackName(text)
+		switch {
+		case !isPack:
+			names = append(names, text)
+			delete(members, text)
+		case absentPacks[name] == nil:
+			newPacks = append(newPacks, name)
+		default:
+			delete(absentPacks, name)
+		}
+	}
+	deletedPacks := map[*pack]bool{}
+	for _, p := range absentPacks {
+		deletedPacks[p] = f.forgetIfDeleted(p)
+	}
+	slices.Sort(names)
+	ordinaryNames := slices.Clip(names)
+	for _, name := range newPacks {
+		loadedNames, err := f.load(name, ordinaryNames)
+		if errors.Is(err, part.ErrCorrupt) {
+			loadedNames = []string{name.format()}
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		names = append(names, loadedNames...)
+	}
+	for name, m := range members {
+		if !deletedPacks[m.pack] {
+			names = append(names, name)
+		}
+	}
+	return names, nil
+}
+
+func (f *FS) forgetIfDeleted(p *pack) (isDeleted bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if _, err := f.FS.Stat(p.path); p.liveCount > 0 && errors.Is(err, fs.ErrNotExist) {
+		f.forgetMembers(p)
+		f.forgetPack(p)
+		return true
+	}
+	return false
+}
+
+// load returns the names that it adds. ordinaryNames is sorted.
+func (f *FS) load(name packName, ordinaryNames []string) (names []string, err error) {
+	p, isNew := f.lockNewPack(name)
+	if !isNew {
+		return nil, nil
+	}
+	defer p.mutex.Unlock()
+	entries, err := f.readStoredContents(p)
+	if err != nil {
+		f.forgetPack(p)
+		return nil, err
+	}
+	f.addMembers(p, entries, func(entry Entry) string {
+		text := entry.StagedName
+		if name.index != 0 {
+			staged, _ := inventory.ParseStagedFileName(text)
+			text = staged.GetFile(name.index).FileName()
+		}
+		if _, isHidden := slices.BinarySearch(ordinaryNames, text); isHidden {
+			return ""
+		}
+		return text
+	})
+	for _, m := range p.members {
+		if m.name != "" {
+			names = append(names, m.name)
+		}
+	}
+	return names, nil
+}
+
+// readStoredContents also syncs a staged pack, whose writer can have died before it did.
+func (f *FS) readStoredContents(p *pack) (entries []Entry, err error) {
+	file, err := f.FS.Open(p.path)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err == nil {
+		entries, err = ReadContents(file, info.Size())
+	}
+	if err == nil && p.name.index == 0 {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return nil, &fs.PathError{Op: "read", Path: p.path, Err: err}
+	}
+	return entries, nil
+}

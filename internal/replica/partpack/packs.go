@@ -1,0 +1,326 @@
+package partpack
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+const (
+	writeBufferBytes = 128 << 10
+	// maxParallelSyncs lets the file system commit the files of an unpacked pack together.
+	maxParallelSyncs = 32
+)
+
+// lockNewPack registers a pack without members, and returns it locked. If one has name already, it returns that unlocked.
+func (f *FS) lockNewPack(name packName) (p *pack, isNew bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if p = f.packs[name]; p != nil {
+		return p, false
+	}
+	path := f.prefix + name.format()
+	p = &pack{name: name, path: path, reader: f.config.Cache.NewFile(path, 0)}
+	p.mutex.Lock()
+	f.packs[name] = p
+	return p, true
+}
+
+// addMembers gives entries the names of getName. One counts as removed if its name is empty, or another pack has that.
+func (f *FS) addMembers(p *pack, entries []Entry, getName func(Entry) string) {
+	members := make([]member, len(entries))
+	p.members = make([]*member, len(entries))
+	for index, entry := range entries {
+		members[index], p.members[index] = member{Entry: entry, pack: p, name: getName(entry)}, &members[index]
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, m := range p.members {
+		if m.name == "" || f.members[m.name] != nil {
+			m.name, p.removedAt = "", time.Now()
+		} else {
+			f.members[m.name], p.liveCount = m, p.liveCount+1
+		}
+	}
+}
+
+// The methods below that take a pack or a member need the mutex of that pack.
+
+// reopen follows a change of the path or the file.
+func (f *FS) reopen(p *pack) {
+	_ = p.reader.Retire() // Closing a read-only file loses nothing.
+	p.reader = f.config.Cache.NewFile(p.path, 0)
+}
+
+func (f *FS) forgetMembers(p *pack) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, m := range p.members {
+		delete(f.members, m.name)
+		m.name = ""
+	}
+	p.liveCount = 0
+}
+
+func (f *FS) forgetPack(p *pack) {
+	f.reopen(p)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.packs[p.name] == p {
+		delete(f.packs, p.name)
+	}
+	p.members, p.removedAt = nil, time.Time{}
+}
+
+// deletePack leaves a pack that it fails to delete to Compact.
+func (f *FS) deletePack(p *pack) error {
+	f.forgetMembers(p)
+	if err := f.FS.Remove(p.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		p.removedAt = time.Now()
+		return err
+	}
+	f.forgetPack(p)
+	return nil
+}
+
+func (f *FS) removeMember(m *member) error {
+	p := m.pack
+	f.mutex.Lock()
+	delete(f.members, m.name)
+	m.name = ""
+	f.mutex.Unlock()
+	if p.liveCount--; p.liveCount == 0 {
+		return f.deletePack(p)
+	}
+	if p.removedAt.IsZero() {
+		p.removedAt = time.Now()
+	}
+	return nil
+}
+
+// Writer creates the staged pack of one ticket.
+type Writer struct {
+	fs      *FS
+	pack    *pack
+	entries []Entry
+	file    vfs.File
+	buffer  *bufio.Writer
+}
+
+// CreatePack replaces the staged parts of ticket that are packed or have the names of entries. createFile creates the file of the pack.
+// The caller writes the parts of entries in their order, calls Finish, and syncs the directory.
+func (f *FS) CreatePack(ticket manifest.Ticket, entries []Entry, createFile func(path string) (vfs.File, error)) (*Writer, error) {
+	for _, entry := range entries {
+		if _, err := f.RemovePacked(f.prefix + entry.StagedName); err != nil {
+			return nil, err
+		}
+	}
+	p, isNew := f.lockNewPack(packName{ticket: ticket})
+	if !isNew {
+		return nil, fmt.Errorf("create pack %s: %w", p.path, fs.ErrExist)
+	}
+	file, err := createFile(p.path)
+	if err != nil {
+		defer p.mutex.Unlock()
+		return nil, errors.Join(err, f.deletePack(p))
+	}
+	p.mutex.Unlock() // Only Finish changes a pack that has neither members nor removed ones.
+	w := &Writer{fs: f, pack: p, entries: entries, file: file, buffer: bufio.NewWriterSize(file, writeBufferBytes)}
+	_, _ = w.buffer.Write(encodeContents(entries)) // The buffer keeps an error for the next call.
+	return w, nil
+}
+
+func (w *Writer) Write(data []byte) (int, error) { return w.buffer.Write(data) }
+
+// Finish syncs the pack, and shows its parts. If that fails or transferError is not nil, it deletes the pack.
+func (w *Writer) Finish(transferError error) error {
+	err := transferError
+	if err == nil {
+		err = errors.Join(w.buffer.Flush(), w.file.Sync())
+	}
+	err = errors.Join(err, w.file.Close())
+	w.pack.mutex.Lock()
+	defer w.pack.mutex.Unlock()
+	if err != nil {
+		return errors.Join(err, w.fs.deletePack(w.pack))
+	}
+	w.fs.addMembers(w.pack, w.entries, func(entry Entry) string { return entry.StagedName })
+	return nil
+}
+
+// Activate renames the staged part at stagedPath to name, which is that of activation.File.
+func (f *FS) Activate(activation inventory.Activation, stagedPath, name string) error {
+	if m := f.lockMember(stagedPath); m != nil {
+		isDone, err := f.activateMember(m, activation, name)
+		if m.pack.mutex.Unlock(); isDone || err != nil {
+			return err
+		}
+	}
+	return f.Rename(stagedPath, f.prefix+name)
+}
+
+// activateMember renames the pack if m is its first active part. That states the position of all, so the ticket must be logged there.
+func (f *FS) activateMember(m *member, activation inventory.Activation, name string) (isDone bool, err error) {
+	p, target := m.pack, packName{ticket: activation.Staged.Ticket, index: activation.File.Max}
+	f.mutex.Lock()
+	needsRename := p.name.index == 0 && f.packs[target] == nil
+	isPossible := activation.IsTicketLogged && f.members[name] == nil && (needsRename || p.name == target)
+	if isPossible && needsRename {
+		f.packs[target] = p // List must not take the file for a new pack.
+	}
+	f.mutex.Unlock()
+	if !isPossible {
+		return false, nil
+	}
+	unusedName := target
+	if needsRename {
+		path := f.prefix + target.format()
+		if err = f.FS.Rename(p.path, path); err == nil {
+			unusedName, p.name, p.path = p.name, target, path
+			f.reopen(p)
+		}
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if needsRename {
+		delete(f.packs, unusedName)
+	}
+	if err == nil {
+		delete(f.members, m.name)
+		m.name, f.members[name] = name, m
+	}
+	return err == nil, err
+}
+
+// Unpack durably replaces the pack of path, if it has one, by an ordinary file for each of its parts.
+func (f *FS) Unpack(path string) error {
+	m := f.lockMember(path)
+	if m == nil {
+		return nil
+	}
+	p := m.pack
+	defer p.mutex.Unlock()
+	source, err := f.FS.Open(p.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return f.deletePack(p)
+	} else if err != nil {
+		return err
+	}
+	members := p.listLiveMembers()
+	temporaryPaths := make([]string, len(members))
+	errs := wait.RunAll(maxParallelSyncs, len(members), func(index int) error {
+		data, err := readEntry(source, members[index].Entry)
+		if err == nil {
+			temporaryPaths[index], err = f.writeTemporaryFile(data)
+		}
+		return err
+	})
+	err = errors.Join(cmp.Or(errs...), source.Close())
+	var createdPaths []string
+	for index := 0; index < len(members) && err == nil; index++ {
+		createdPaths = append(createdPaths, f.prefix+members[index].name)
+		err = f.FS.Rename(temporaryPaths[index], createdPaths[index])
+	}
+	if err == nil {
+		err = f.config.SyncDirectory()
+	}
+	if err != nil {
+		for _, path := range slices.DeleteFunc(append(createdPaths, temporaryPaths...), func(path string) bool { return path == "" }) {
+			_ = f.FS.Remove(path) // A copy that remains has the bytes of its part.
+		}
+		return fmt.Errorf("unpack %s: %w", p.path, err)
+	}
+	return errors.Join(f.deletePack(p), f.config.SyncDirectory())
+}
+
+func (p *pack) listLiveMembers() []*member {
+	return slices.DeleteFunc(slices.Clone(p.members), func(m *member) bool { return m.name == "" })
+}
+
+// writeTemporaryFile returns the path of a new, synced file with data.
+func (f *FS) writeTemporaryFile(data []byte) (path string, err error) {
+	path = f.config.CreateTemporaryPath()
+	file, err := f.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return "", err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return "", errors.Join(err, f.FS.Remove(path))
+	}
+	return path, nil
+}
+
+// Compact durably deletes the bytes of the parts that were removed up to removedThrough, by rewriting their packs.
+// It returns the time of the first removal whose bytes remain, or zero.
+func (f *FS) Compact(ctx context.Context, removedThrough time.Time) (firstRemaining time.Time, err error) {
+	hasChanged := false
+	for _, p := range f.listPacks() {
+		p.mutex.Lock()
+		if !p.removedAt.IsZero() && !p.removedAt.After(removedThrough) && ctx.Err() == nil {
+			err, hasChanged = errors.Join(err, f.rewritePack(p)), true
+		}
+		if !p.removedAt.IsZero() && (firstRemaining.IsZero() || p.removedAt.Before(firstRemaining)) {
+			firstRemaining = p.removedAt
+		}
+		p.mutex.Unlock()
+	}
+	if hasChanged {
+		err = errors.Join(err, f.config.SyncDirectory())
+	}
+	return firstRemaining, errors.Join(err, ctx.Err())
+}
+
+// rewritePack replaces the file by one with only the live members. A truncated one is padded with zeros, and stays corrupt.
+func (f *FS) rewritePack(p *pack) error {
+	// An ordinary file that hides a member must be durable first.
+	if err := f.config.SyncDirectory(); err != nil {
+		return err
+	}
+	members := p.listLiveMembers()
+	source, err := f.FS.Open(p.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if err != nil {
+		return f.deletePack(p)
+	} else if len(members) == 0 {
+		return errors.Join(source.Close(), f.deletePack(p))
+	}
+	entries := make([]Entry, len(members))
+	for index, m := range members {
+		entries[index] = m.Entry
+	}
+	content := encodeContents(entries)
+	for index := 0; index < len(members) && err == nil; index++ {
+		var data []byte
+		data, err = readEntry(source, members[index].Entry)
+		content = append(content, data[:cap(data)]...)
+	}
+	var path string
+	if err = errors.Join(err, source.Close()); err == nil {
+		path, err = f.writeTemporaryFile(content)
+	}
+	if err != nil {
+		return fmt.Errorf("compact %s: %w", p.path, err)
+	}
+	if err := f.FS.Rename(path, p.path); err != nil {
+		return errors.Join(err, f.FS.Remove(path))
+	}
+	for index, m := range members {
+		m.Offset = entries[index].Offset
+	}
+	p.members, p.removedAt = members, time.Time{}
+	f.reopen(p)
+	return nil
+}
