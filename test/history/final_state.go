@@ -82,6 +82,9 @@ func (r *runner) repeatSavedBatches(ctx context.Context) error {
 }
 
 func (r *runner) checkFinalRows(ctx context.Context) {
+	if err := r.checkFinalStreams(ctx); err != nil {
+		r.addFailure(ClusterRecovers, "%v", err)
+	}
 	for _, source := range r.tables {
 		if err := r.waitUntil(ctx, func() error { return r.readReplicas(ctx, source) }); err != nil {
 			r.addFailure(ReplicasConverge, "%v", err)

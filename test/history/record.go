@@ -241,6 +241,8 @@ type History struct {
 	Inserts        []Insert
 	Reads          []Read
 	Statements     []Statement
+	StreamAnswers []StreamAnswer
+	StreamReads []StreamRead
 	Faults         []Fault
 	DataLossFaults []DataLossFault
 	// RegistryOutages covers every time at which the registry can be damaged, or unreachable for a node.
@@ -261,7 +263,8 @@ func (h *History) Save(path string) error {
 	return errors.Join(encodeLines(encoder, "start_time", []time.Time{h.StartTime}), encodeLines(encoder, "fault", h.Faults),
 		encodeLines(encoder, "disaster", h.DataLossFaults), encodeLines(encoder, "failure", h.Failures), encodeLines(encoder, "statement", h.Statements),
 		encodeLines(encoder, "registry_outage", h.RegistryOutages), encodeLines(encoder, "batch", h.Batches), encodeLines(encoder, "insert", h.Inserts),
-		encodeLines(encoder, "read", h.Reads), encodeLines(encoder, "forced_restore", h.ForcedRestores), compressor.Close(), file.Close())
+		encodeLines(encoder, "read", h.Reads), encodeLines(encoder, "forced_restore", h.ForcedRestores),
+		encodeLines(encoder, "stream_answer", h.StreamAnswers), encodeLines(encoder, "stream_read", h.StreamReads), compressor.Close(), file.Close())
 }
 
 func encodeLines[T any](encoder *json.Encoder, key string, values []T) error {

@@ -46,6 +46,14 @@ func (r *Report) CountEvents() map[string]int {
 			counts["final: rows"] += read.countRows()
 		}
 	}
+	for _, answer := range r.History.StreamAnswers {
+		countReply("stream", answer.Operation)
+	}
+	for _, read := range r.History.StreamReads {
+		if countReply("stream read", read.Operation); read.IsFinal {
+			counts["final: offsets"] = max(counts["final: offsets"], int(read.EndOffset))
+		}
+	}
 	for _, statement := range r.History.Statements {
 		countReply(string(statement.Kind), statement.Operation)
 	}

@@ -137,6 +137,9 @@ func (r *runner) createTables(ctx context.Context) error {
 		r.tables = append(r.tables, created)
 		statements = append(statements, "CREATE TABLE IF NOT EXISTS "+created.name+" "+tableDefinition)
 	}
+	if r.hasStreams() {
+		statements = append(statements, "CREATE TABLE IF NOT EXISTS "+r.getStreamTable()+" "+streamDefinition)
+	}
 	for _, text := range statements {
 		if err := r.executeUntilSuccess(ctx, r.nodes[0], Statement{Kind: Definition, Text: text}); err != nil {
 			return err

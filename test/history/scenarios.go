@@ -53,6 +53,9 @@ func (d *activeDataLossFault) saveWithoutSurvivor(ctx context.Context, stopSurvi
 	for _, source := range r.tables {
 		names = append(names, source.name)
 	}
+	if r.hasStreams() {
+		names = append(names, r.getStreamTable())
+	}
 	for _, filled := range r.shortTables.filled {
 		names = append(names, filled.name)
 	}

@@ -101,6 +101,14 @@ func (r *runner) runClients(ctx context.Context) {
 			startClients(1, 1, 4*time.Second, skipWhileLocked(&r.dataLossMutex, step))
 		}
 	}
+	if r.hasStreams() {
+		for index := range uint64(streamCount * producersPerStream) {
+			p := &producer{stream: index % streamCount}
+			startClients(1, 4, 200*time.Millisecond, func(ctx context.Context, random *rand.Rand) { r.stepProducer(ctx, random, p) })
+		}
+		startClients(1, 4, 500*time.Millisecond, r.readRecentRecords)
+		startClients(1, 2, 2*time.Second, skipWhileLocked(&r.definitionMutex, r.moveStream))
+	}
 	group.Wait()
 }
 

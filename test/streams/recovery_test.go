@@ -84,7 +84,7 @@ func TestForkThatMissedDropPausesStreams(t *testing.T) {
 		f.query("ALTER TABLE events DROP PARTITION 0")
 	}, "")
 	f.requireError(buildBatch("s", 10, 20), errcode.TableIsReadOnly, "had missed a drop")
-	f.requireError(client.Request{Query: "ALTER TABLE events MOVE STREAM 's' TO SHARD 2"}, errcode.BadArguments, "are paused")
+	f.requireError(client.Request{Query: "ALTER TABLE events MOVE STREAM 's' TO SHARD 2"}, errcode.TableIsReadOnly, "are paused")
 	f.save("other", 1, 2)
 	f.waitForCommand("status", 3, "SKIP STREAM")
 	f.startNodes(holder)

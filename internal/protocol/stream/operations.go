@@ -101,7 +101,7 @@ func (e Evidence) PlanRelease(name string, targetShard int) ([]Operation, error)
 		case snapshot == nil:
 			return nil, newUnreadShardError(shard)
 		case snapshot.Pause != manifest.NotPaused || e.Table.Streams.NeedsRepair:
-			return nil, errcode.New(errcode.BadArguments, "stream %q cannot move while the streams of shard %d are paused: `lodestone status` says what to run", name, shard)
+			return nil, errcode.New(errcode.TableIsReadOnly, "stream %q cannot move while the streams of shard %d are paused: `lodestone status` says what to run", name, shard)
 		case snapshot.MayLackRows && shard == sourceShard: // Salvage could no longer return the offsets after the last consumed one.
 			return nil, errcode.New(errcode.TableIsReadOnly, "stream %q cannot leave shard %d while salvage is pending there, or a replica has not rejoined since a forced restore", name, shard)
 		}
