@@ -37,8 +37,8 @@ const (
 	RestoreIsRepeatable  Promise = "a restore of an idle table gives the same registry digest and fetches nothing"
 	DefinitionsApply     Promise = "a query after a successful DDL statement shows its effect"
 	ClusterRecovers      Promise = "after the faults, every shard accepts inserts and every replica gets in sync"
-	OffsetIsStoredOnce Promise = "each record of a stream is stored at most once, with its values"
-	ConsumedIsPresent Promise = "an answer has every record whose offset an earlier answer declared consumed"
+	OffsetIsStoredOnce   Promise = "each record of a stream is stored at most once, with its values"
+	ConsumedIsPresent    Promise = "an answer has every record whose offset an earlier answer declared consumed"
 	ProcessesSurvive     Promise = "no process crashes"
 )
 

@@ -8,7 +8,9 @@ import (
 )
 
 func TestCheckStreams(t *testing.T) {
-	at := func(start time.Duration, outcome Outcome) Operation { return Operation{Start: start, End: start + 1, Outcome: outcome} }
+	at := func(start time.Duration, outcome Outcome) Operation {
+		return Operation{Start: start, End: start + 1, Outcome: outcome}
+	}
 	saved := StreamAnswer{Operation: at(10, Succeeded), Sent: OffsetRange{0, 8}, Consumed: OffsetRange{0, 8}}
 	refused := StreamAnswer{Operation: at(12, Refused), Sent: OffsetRange{8, 12}}
 	unknown := StreamAnswer{Operation: at(12, Unknown), Sent: OffsetRange{8, 12}}

@@ -241,8 +241,8 @@ type History struct {
 	Inserts        []Insert
 	Reads          []Read
 	Statements     []Statement
-	StreamAnswers []StreamAnswer
-	StreamReads []StreamRead
+	StreamAnswers  []StreamAnswer
+	StreamReads    []StreamRead
 	Faults         []Fault
 	DataLossFaults []DataLossFault
 	// RegistryOutages covers every time at which the registry can be damaged, or unreachable for a node.
@@ -351,5 +351,6 @@ func (r *recorder) copyHistory() *History {
 	history := r.history // Batches, reads and failures are only appended, so they can be shared.
 	history.Inserts, history.Statements, history.Faults = slices.Clone(history.Inserts), slices.Clone(history.Statements), slices.Clone(history.Faults)
 	history.DataLossFaults, history.RegistryOutages = slices.Clone(history.DataLossFaults), slices.Clone(history.RegistryOutages)
+	history.StreamAnswers = slices.Clone(history.StreamAnswers)
 	return &history
 }

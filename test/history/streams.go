@@ -85,7 +85,9 @@ func (p *producer) drawRange(random *rand.Rand, maxOffsetCount uint64) (sent Off
 }
 
 // hasStreams is false where no operator restores their table, or a node can lack them.
-func (r *runner) hasStreams() bool { return r.cluster.Restore == config.RestoreAuto && r.upgrade == nil }
+func (r *runner) hasStreams() bool {
+	return r.cluster.Restore == config.RestoreAuto && r.upgrade == nil
+}
 
 func (r *runner) getStreamTable() string { return r.database + "." + streamTableName }
 

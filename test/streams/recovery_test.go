@@ -1,6 +1,7 @@
 package streams
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -141,4 +142,37 @@ func TestDeadShardStopsOnlyItsStreams(t *testing.T) {
 	f.startNodes(f.listReplicas(3)...)
 	f.requireOverlap(waitingName, 0, 5, 1)
 	f.requireOffsets(name, 0, 20)
+}
+
+// The node's own shard is down in the second phase, apart from the node itself.
+func TestRandomIDsAvoidDeadShard(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 2)
+	f.waitUntilHealthy()
+	savedCount, unknownCount := 0, 0
+	insertUntilSaved := func(node *clustertest.Node, name string, count int) {
+		for id := range count {
+			clustertest.WaitUntil(t, "an insert is saved", func() error {
+				_, err := node.Execute(t, client.Request{Query: fmt.Sprintf("INSERT INTO events SETTINGS insert_deduplicate = 0 VALUES ('%s', %d)", name, id)})
+				if errcode.Is(err, errcode.UnknownStatusOfInsert) {
+					unknownCount++
+				}
+				return err
+			})
+			savedCount++
+		}
+	}
+	survivor := f.listReplicas(2)[0]
+	killNodes(f.listReplicas(2)[1:]...)
+	insertUntilSaved(f.node, "other shard", 20)
+	insertUntilSaved(survivor, "own shard", 20)
+	f.startNodes(f.listReplicas(2)[1:]...)
+	clustertest.WaitUntil(t, "the node uses its own shard again", func() error {
+		insertUntilSaved(survivor, "recovered", 1)
+		if count := survivor.MustExecuteWithRetries(t, client.Request{Query: "SELECT count() FROM events WHERE stream = 'recovered' SETTINGS read_scope = 'replica'"}).Text(); count == "0" {
+			return errors.New("its shard has no new row")
+		}
+		return nil
+	})
+	f.requireResult(fmt.Sprintf("SELECT count() BETWEEN %d AND %d FROM events", savedCount, savedCount+unknownCount), "1")
 }

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"slices"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -21,7 +22,8 @@ const (
 // MayChangeShard reports whether an insert with a random ID that has failed with err can go to another shard, under a new ID.
 // After an unknown outcome it stays, because the first shard can have it.
 func MayChangeShard(err error) bool {
-	return errcode.IsRetryable(err) && !errcode.Is(err, errcode.UnknownStatusOfInsert)
+	refusals := []errcode.Code{errcode.TableIsReadOnly, errcode.TooFewLiveReplicas, errcode.TooManyParts, errcode.TooManySimultaneousQueries}
+	return errcode.IsRetryable(err) && slices.Contains(refusals, errcode.Get(err))
 }
 
 // ShardHealth is what one node has seen of one shard of a table. The zero value is that of an unknown shard.

@@ -63,6 +63,23 @@ func (c *Client) GetStatus(ctx context.Context, nodeName string, request StatusR
 	return *statuses, nil
 }
 
+// ReadSize returns the GroupStatus.SizeBytes of the leader of group. It fails if that takes no writes.
+func (c *Client) ReadSize(ctx context.Context, group manifest.GroupID) (sizeBytes uint64, err error) {
+	leader, err := c.GetLeader(ctx, group)
+	if err != nil {
+		return 0, err
+	}
+	statuses, err := c.GetStatus(ctx, leader, StatusRequest{Table: group.Table})
+	if err == nil && (len(statuses) == 0 || statuses[0].IsReadOnly) {
+		err = errcode.New(errcode.TableIsReadOnly, "%s is read-only on %s", c.DescribeGroup(group), leader)
+	}
+	if err != nil {
+		c.ForgetLeader(group)
+		return 0, err
+	}
+	return statuses[0].SizeBytes, nil
+}
+
 // Optimize merges the rows that a partition had at the call, or each partition if partitionID is empty, into one part.
 // It waits until the reachable replicas, and at least two, have done so. If several parts must remain, it merges what it
 // can and returns an error that says why.

@@ -74,7 +74,7 @@ func (i *Insert) saveRows(ctx context.Context) outcome {
 	case i.input.Kind == identity.Stream:
 		return i.saveStreamBatch(ctx)
 	case i.hasher == nil:
-		return i.saveIdentity(ctx, insertid.NewRandomIdentity())
+		return i.saveInAnyShard(ctx)
 	case i.content != nil && !i.content.IsIdentifiedByToken():
 		i.content.ComputeIdentities()
 		return i.followDefinition(ctx, func() outcome {
@@ -141,7 +141,7 @@ func (i *Insert) selectShard(target insertid.Identity) int {
 	if offsets := target.Stream; !offsets.IsZero() {
 		return stream.FindShard(i.table, offsets.Name, offsets.From)
 	}
-	return cmp.Or(i.options.ShardID, identity.SelectShard(target.RoutingID, i.table.ShardCount))
+	return cmp.Or(i.options.ShardID, target.ChosenShard, identity.SelectShard(target.RoutingID, i.table.ShardCount))
 }
 
 func (i *Insert) makeRequest(target insertid.Identity) insertid.Request {

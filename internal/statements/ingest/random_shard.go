@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
-	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 const (
@@ -112,8 +112,9 @@ func (i *Insert) saveInAnyShard(ctx context.Context) outcome {
 		target, startedAt := insertid.NewRandomIdentity(), time.Now()
 		target.ChosenShard = i.service.selectRandomShard(selector, i.table, refusing)
 		result := i.saveIdentity(ctx, target)
+		hasFailed := identity.MayChangeShard(result.err) || errcode.Is(result.err, errcode.UnknownStatusOfInsert)
 		selector.mutex.Lock()
-		selector.getHealth(target.ChosenShard).RecordInsert(time.Now(), time.Since(startedAt), errcode.IsRetryable(result.err))
+		selector.getHealth(target.ChosenShard).RecordInsert(time.Now(), time.Since(startedAt), hasFailed)
 		selector.mutex.Unlock()
 		refusing = append(refusing, target.ChosenShard)
 		deadline, _ := ctx.Deadline()

@@ -27,6 +27,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -104,6 +105,8 @@ type Config struct {
 	FormatVersion clusterformat.Source
 	// FindTable returns this node's current definition of a table, or nil. It must not block.
 	FindTable func(uuid string) *schema.Table
+	// ReadShardSize is shard.Client.ReadSize. Only a node with a Shard needs it.
+	ReadShardSize func(context.Context, manifest.GroupID) (sizeBytes uint64, err error)
 	// Catalog, if not nil, is this node's catalog.
 	Catalog contentid.Catalog
 	// MayHaveOlderInserts says that this node has not run 76083bc, so that the cluster can have come directly from an earlier release.
@@ -129,6 +132,7 @@ type Service struct {
 	maxLiveVolumeBytes  int64
 	contents            *contentid.Service
 	lateForwardTimeout  time.Duration // defaultLateForwardTimeout, except in tests.
+	shardSelectors      sync.Map      // Table UUID to *shardSelector.
 }
 
 // New returns a service. It starts no goroutine.

@@ -24,6 +24,7 @@ type Identity struct {
 	AliasID     schema.BlockID  // Zero, or see manifest.BlockIdentity.HasAlias.
 	Window      manifest.Window // Zero for a permanent identity.
 	RoutingID   schema.BlockID  // Selects the shard.
+	ChosenShard int             // If not 0, it replaces RoutingID.
 	Keys        schema.InsertKeys
 	TokenID     schema.BlockID // See manifest.Block.
 	// IsPositional, Stream and SourceEndOffset are those of manifest.Block.
