@@ -151,7 +151,10 @@ func (o *oracle) checkReplay(replayed *share, result insertion.Result, a *attemp
 	case result.Kind == insertion.Conflict:
 		o.checkConflict(replayed.insert, shares, a)
 		o.getRow(replayed.key).isUndecidable = true
-	case result.Kind == insertion.Undecided || result.Kind == insertion.RefusedRange:
+	case result.Kind == insertion.RefusedRange:
+		row := o.getRow(replayed.key)
+		row.isUndecidable = row.isUndecidable || o.mayLackProof(replayed, a)
+	case result.Kind == insertion.Undecided:
 	case index >= 0:
 		if row := o.getRow(replayed.key); shares[index].partition != replayed.partition {
 			row.movedTo = append(row.movedTo, shares[index].share)

@@ -27,12 +27,14 @@ func listOffsets(offsets schema.StreamRange) (keys []offsetKey) {
 // consumeOffsets checks that the history of m consumes each offset with one batch, which only a replay logs again.
 func (o *oracle) consumeOffsets(m *model, entry *manifest.Entry, block manifest.InsertedBlock) {
 	isReplay := o.isReplay[manifest.Ticket{Epoch: entry.Position.Epoch, Sequence: entry.Insert.TicketSequence}]
+	o.log("entry %s has %s", entry.Position, block.Stream)
 	m.consumers = maps.Collect(maps.All(m.consumers))
 	for _, key := range listOffsets(block.Stream) {
 		if consumer, isConsumed := m.consumers[key]; isConsumed && (consumer != block.Stream.OffsetRange || !isReplay) {
 			o.fail("entry %s consumes offset %d of %s again, as %s after %s", entry.Position, key.offset, key.name, block.Stream.OffsetRange, consumer)
 		}
 		m.consumers[key] = block.Stream.OffsetRange
+		o.isOffsetReplayed[key] = o.isOffsetReplayed[key] || isReplay
 	}
 	if isReplay {
 		o.recordCoverage("replayed batch")
@@ -138,6 +140,13 @@ func (o *oracle) isResent(saved *share) bool {
 	return !offsets.IsZero() && (o.hasForked || o.rebuiltEpoch != 0) && o.nodes[0].applied.model.consumers[offsetKey{offsets.Name, offsets.From}] != offsets.OffsetRange
 }
 
+// mayLackProof reports whether the history of a can have forgotten that it has consumed its offsets with the batch of replayed.
+// The records of dropped rows are deleted, and the position of a file proves nothing across a fork.
+func (o *oracle) mayLackProof(replayed *share, a *attempt) bool {
+	m := a.leader.applied.model
+	return o.hasForked && m.listShares(replayed.key.number) == nil && slices.ContainsFunc(m.removed, func(s loggedShare) bool { return s.key.number == replayed.key.number })
+}
+
 func (m *model) addRemoved(s loggedShare) {
 	if !s.block.Stream.IsZero() {
 		m.removed = append(slices.Clip(m.removed), s)
@@ -190,8 +199,8 @@ func (w *world) checkStreams(endOffset uint64) {
 // checkRecord checks that an offset was consumed together with its record. A salvage or a history from part files can have
 // only some partitions of a batch, whose others oracle.checkRows accounts for.
 func (o *oracle) checkRecord(m *model, key offsetKey) {
-	if getRecordPartition(key.offset) != "" && !m.hasRecord(key) && !o.hasForked && !m.isRebuilt {
-		o.fail("offset %d of %s is consumed without its record", key.offset, key.name)
+	if getRecordPartition(key.offset) != "" && !m.hasRecord(key) && !o.isOffsetReplayed[key] && !m.isRebuilt {
+		o.fail("offset %d of %s is consumed with %s, but without its record", key.offset, key.name, m.consumers[key])
 	}
 }
 

@@ -37,12 +37,14 @@ type scenario struct {
 	destroysRows bool
 	// holdsInserts says that salvage can hold an insert, which the operator then replays or discards.
 	holdsInserts bool
-	run          func(s *script, r1, r2, r3 *node)
+	// shardCount, if not 0, adds shards whose replicas the script does not name.
+	shardCount int
+	run        func(s *script, r1, r2, r3 *node)
 }
 
 var scenarios = slices.Concat(electionScenarios, evidenceScenarios, insertScenarios, cleanupScenarios, dropScenarios, trimScenarios,
 	ddlScenarios, salvageScenarios, voidScenarios, rebuildScenarios, progressScenarios, handoverScenarios, slowScenarios, mergeScenarios, throttleScenarios,
-	forcedScenarios, unprovenScenarios, foreignRegistryScenarios)
+	forcedScenarios, unprovenScenarios, foreignRegistryScenarios, streamScenarios)
 
 // script holds the operations of a scenario.
 type script struct{ *group }
@@ -51,13 +53,21 @@ func TestScenarios(t *testing.T) {
 	for _, current := range scenarios {
 		t.Run(current.name, func(t *testing.T) {
 			for seed := *firstSeed; seed < *firstSeed+*scenarioSeedCount; seed++ {
-				w := newWorld(seed, profile{isScripted: true, loseRows: current.destroysRows, hasVoters: current.hasVoters, manyDisks: current.hasVoters})
+				w := newWorld(seed, current.getProfile())
 				if failure := catchViolation(func() { current.runIn(w) }); failure != "" {
 					t.Errorf("violation with -first-seed %d: %s", seed, failure)
 				}
 			}
 		})
 	}
+}
+
+func (c scenario) getProfile() profile {
+	faults := profile{isScripted: true, loseRows: c.destroysRows, hasVoters: c.hasVoters, manyDisks: c.hasVoters}
+	if c.shardCount != 0 {
+		faults.shardCounts = []int{c.shardCount}
+	}
+	return faults
 }
 
 func (c scenario) runIn(w *world) {
@@ -68,7 +78,9 @@ func (c scenario) runIn(w *world) {
 		c.adjustLimits(&w.limits)
 	}
 	s := &script{w.groups[0]}
-	s.startNodes()
+	for _, g := range w.groups {
+		g.startNodes()
+	}
 	if c.isUnstarted {
 		s.holdMatching(func(next step) bool { return next.kind == requestStep && next.request.Read != nil })
 	} else {

@@ -88,12 +88,6 @@ func (s OffsetSet) Subtract(removed OffsetSet) (rest OffsetSet) {
 	return rest
 }
 
-// Contains reports whether s has every offset of r, which is not empty.
-func (s OffsetSet) Contains(r OffsetRange) bool {
-	index := s.findFirstAfter(r.From)
-	return index < len(s) && s[index].From <= r.From && r.To <= s[index].To
-}
-
 // GetEnd returns the offset after the highest one, or 0.
 func (s OffsetSet) GetEnd() uint64 {
 	if len(s) == 0 {
