@@ -115,5 +115,10 @@ func printSalvageInserts(w io.Writer, title string, inserts []admin.SalvageInser
 			partitions, insert.Reason, insert.CanReplay, strings.Join(slices.Sorted(slices.Values(insert.Nodes)), ","))
 	}
 	_ = table.Flush() // Like the other writes of a report.
+	for _, insert := range inserts {
+		if insert.Stream != "" {
+			fmt.Fprintf(w, "%s has the offsets %s of stream %q.\n", insert.ID, insert.Offsets, insert.Stream)
+		}
+	}
 	fmt.Fprintf(w, "%s: %s with %s.\n", title, formatQuantity(len(inserts), "insert"), formatQuantity(rowCount, "row"))
 }

@@ -67,7 +67,7 @@ func TestSalvageFillsGapsOfFork(t *testing.T) {
 	f.save("s", 17, 24)
 	f.startNodes(holder)
 	f.node.WaitForResult(t, selectStream("next_offset, gap_end, end_offset", "s"), "24\t30\t40")
-	f.waitForCommand("salvage list", 2, "overlap")
+	f.waitForCommand("salvage list", 2, `has the offsets [20, 30) of stream "s"`)
 	f.save("s", 24, 30)
 	f.waitUntilHealthy()
 	f.requireOffsets("s", 0, 40)

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/replica/peer"
@@ -36,6 +37,9 @@ type HeldInsert struct {
 	// CanReplay is false if only a discard, or the step in the description of Reason, resolves the insert.
 	CanReplay bool   `json:"can_replay"`
 	BlockID   string `json:"block_id,omitempty"`
+	// Stream and Offsets are set for a batch of a stream.
+	Stream  string             `json:"stream,omitempty"`
+	Offsets schema.OffsetRange `json:"offsets,omitzero"`
 	// TableVersion is the version at which the insert was reserved.
 	TableVersion uint64 `json:"table_version,omitempty"`
 	// PartitionCount is that of the client's insert. Shares has fewer elements if the table has the others, or they are dropped or lost.
@@ -119,6 +123,7 @@ func (p *salvagePass) listHeldInserts(ctx context.Context) (inserts []HeldInsert
 		insert := HeldInsert{
 			ID: p.formatInsertID(candidate.Block), Reason: reason, CanReplay: replay.ClassifyInsert(candidate, p.history).Action == replay.Write,
 			BlockID: fmt.Sprintf("%x", candidate.Block.ID[:]), TableVersion: candidate.Shares[0].TableVersion, PartitionCount: int(candidate.Block.PartitionCount),
+			Stream: candidate.Block.Stream.Name, Offsets: candidate.Block.Stream.OffsetRange,
 		}
 		shares := candidate.ListAbsentShares()
 		if len(shares) == 0 {

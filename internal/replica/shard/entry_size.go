@@ -9,8 +9,8 @@ const (
 )
 
 // FitsEntry reports whether one InsertRequest can have that many blocks and parts. A share is the rows of one block in
-// one part. partitionIDBytes is the total length of the partition IDs of the parts.
-func FitsEntry(blockCount, partCount, shareCount, partitionIDBytes int) bool {
+// one part. nameBytes is the total length of the partition IDs of the parts, and of the stream names of the blocks.
+func FitsEntry(blockCount, partCount, shareCount, nameBytes int) bool {
 	return blockCount <= MaxBlockCount && partCount <= MaxPartCount &&
-		blockCount*bytesPerBlock+partCount*bytesPerPart+shareCount*bytesPerShare+partitionIDBytes <= maxInsertBytes
+		blockCount*bytesPerBlock+partCount*bytesPerPart+shareCount*bytesPerShare+nameBytes <= maxInsertBytes
 }

@@ -226,23 +226,23 @@ func (q *queue) expectRefill(finished []*commitRequest, timeout time.Duration) {
 // takeBatch removes the oldest requests that fit in one batch.
 func (q *queue) takeBatch(maxBatchBytes int64) (batch []*commitRequest) {
 	var sizeBytes int64
-	var shareCount, partitionIDBytes int
+	var shareCount, nameBytes int
 	partitionIDs := map[string]bool{}
 	q.requests = slices.DeleteFunc(q.requests, func(request *commitRequest) bool {
-		addedCount, newCount, newIDBytes := len(request.partitions), 0, 0
+		addedCount, newCount, newNameBytes := len(request.partitions), 0, len(request.Stream.Name)
 		for _, partition := range request.partitions {
 			if !partitionIDs[partition.id] {
-				newCount, newIDBytes = newCount+1, newIDBytes+len(partition.id)
+				newCount, newNameBytes = newCount+1, newNameBytes+len(partition.id)
 			}
 		}
-		fitsEntry := shard.FitsEntry(len(batch)+1, len(partitionIDs)+newCount, shareCount+addedCount, partitionIDBytes+newIDBytes)
+		fitsEntry := shard.FitsEntry(len(batch)+1, len(partitionIDs)+newCount, shareCount+addedCount, nameBytes+newNameBytes)
 		if len(batch) > 0 && (sizeBytes+request.sizeBytes > maxBatchBytes || !fitsEntry) {
 			return false
 		}
 		for _, partition := range request.partitions {
 			partitionIDs[partition.id] = true
 		}
-		shareCount, partitionIDBytes = shareCount+addedCount, partitionIDBytes+newIDBytes
+		shareCount, nameBytes = shareCount+addedCount, nameBytes+newNameBytes
 		batch, sizeBytes = append(batch, request), sizeBytes+request.sizeBytes
 		return true
 	})
