@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ClickHouse/clickhouse-go/v2"
 
@@ -22,7 +23,8 @@ func TestBatches(t *testing.T) {
 	shared := startFixture(t, 2)
 	for name, run := range map[string]func(*fixture){
 		"overlap": testOverlap, "gaps": testGaps, "no rows": testBatchWithoutRows, "invalid": testInvalidBatches, "native": testNativeClient,
-		"spread": testPartitionsSpread, "move": testMove, "two producers": testTwoProducersDuringMoves, "drop": testDropAndBackup, "ttl": testTTL,
+		"spread": testPartitionsSpread, "move": testMove, "two producers": testTwoProducersDuringMoves, "abandoned move": testAbandonedMove,
+		"drop": testDropAndBackup, "ttl": testTTL,
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(&fixture{Cluster: shared.Cluster, t: t, node: shared.Nodes[rand.N(len(shared.Nodes))]})
@@ -169,6 +171,25 @@ func testMove(f *fixture) {
 	f.requireOffsets("moved", 0, 45)
 	for shard, expected := range map[int]string{home: "30", 3 - home: "15"} {
 		f.listReplicas(shard)[0].WaitForResult(f.t, "SELECT count() FROM events WHERE stream = 'moved' SETTINGS read_scope = 'replica'", expected)
+	}
+}
+
+// The statement's timeout grows until it suffices, so some attempts end between the two entries of the catalog.
+func testAbandonedMove(f *fixture) {
+	f.save("abandoned", 0, 1)
+	for end, timeout := 1, time.Millisecond; ; end, timeout = end+1, timeout*3/2 {
+		_, err := f.node.Execute(f.t, client.Request{
+			Query:    fmt.Sprintf("ALTER TABLE events MOVE STREAM 'abandoned' TO SHARD %d", 3-f.readShard("abandoned")),
+			Settings: map[string]string{"distributed_ddl_task_timeout": fmt.Sprintf("%.3f", timeout.Seconds())},
+		})
+		if err != nil && (!client.IsRetryable(err) || timeout > clustertest.Timeout) {
+			f.t.Fatal(err)
+		}
+		f.node.WaitForResult(f.t, selectStream("target_shard", "abandoned"), "0")
+		if f.save("abandoned", end, end+1); err == nil {
+			f.requireOffsets("abandoned", 0, end+1)
+			return
+		}
 	}
 }
 

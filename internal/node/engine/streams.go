@@ -16,29 +16,20 @@ import (
 )
 
 func (x *execution) alterStreams(ctx context.Context, statement *sql.AlterTable) error {
-	if err := x.config.Host.GetFormatVersion().Require(clusterformat.Version4, string(statement.Commands[0].Kind)); err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(x.settings.DistributedDDLTaskTimeout, settings.Default().DistributedDDLTaskTimeout))
 	defer cancel()
-	table, err := x.resolveCurrentTable(ctx, statement.Table)
-	if err != nil {
-		return err
-	}
-	return x.config.Streams.Alter(ctx, table, statement.Commands)
+	return x.config.Streams.Alter(ctx, x.qualify(statement.Table), statement.Commands)
 }
 
 type streamRow = *tableItem[streams.Status]
 
 // listStreams describes the whole cluster, unlike the other system tables. It fails rather than omit a stream.
 func (e *Engine) listStreams(ctx context.Context, request query.VirtualRead) ([]streamRow, error) {
-	if e.config.Host.GetFormatVersion() < clusterformat.Version4 {
-		return nil, nil
-	}
-	state, err := e.config.Catalog.GetListableState(ctx)
-	if err != nil {
+	// An old copy can lack the table, a move, or the format version.
+	if err := e.config.Catalog.Confirm(ctx); err != nil || e.config.Host.GetFormatVersion() < clusterformat.Version4 {
 		return nil, err
 	}
+	state := e.config.Catalog.GetState()
 	var rows []streamRow
 	for _, listed := range state.ListTables() {
 		// A producer can look a stream up under the name into which it inserts.

@@ -64,7 +64,7 @@ func (t *Tickets) Reserve(shard Shard, request *Request) (Grant, *Refusal) {
 		if !block.Stream.IsZero() && grant.Verdicts[index].Kind == manifest.NewBlock && !claims.Take(block.Stream) {
 			grant.Verdicts[index] = manifest.Verdict{Kind: manifest.RefusedRange, Range: manifest.RangeRefusal{Cause: manifest.UndecidedRange}}
 		}
-		if block.SourceEndOffset != 0 && shard.State.Consumed[block.Stream.Name] != nil {
+		if block.SourceEndOffset != 0 && grant.Verdicts[index].Kind != manifest.RefusedRange && len(t.sourceEndOffsets) < 2*stream.MaxStreamCount {
 			t.sourceEndOffsets[block.Stream.Name] = block.SourceEndOffset
 		}
 		grant.IsFenceInWindow = grant.IsFenceInWindow || window.IsFenceInWindow(shard.State, block.Window, shard.ClockSeconds)

@@ -6,6 +6,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/stream"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
@@ -21,11 +22,16 @@ func (c *Catalog) Confirm(ctx context.Context) error {
 
 // AlterStreams commits a statement with commands for streams. Unlike Execute it waits for no shard, because a stream must be able
 // to move while an unrelated shard is down. Such a statement can be repeated. See ddl.Request.StreamSnapshots for snapshots.
-func (c *Catalog) AlterStreams(ctx context.Context, statement *sql.AlterTable, snapshots map[int]*stream.Snapshot) error {
+func (c *Catalog) AlterStreams(ctx context.Context, table *schema.Table, commands []sql.AlterCommand, snapshots map[int]*stream.Snapshot) error {
 	var planError error
 	checkClient := func() error { return cmp.Or(ctx.Err(), clientconn.Check(ctx)) }
 	err := c.commitStreamChange(ctx, checkClient, func(state *ddl.State) *ddl.Change {
+		if state.FindTableByUUID(table.UUID) == nil { // Another table can have its name, and snapshots are not of that one.
+			planError = errcode.New(errcode.UnknownTable, "table %s has been dropped", ddl.GetName(table))
+			return nil
+		}
 		var entry ddl.Entry
+		statement := &sql.AlterTable{Table: ddl.GetName(table), Commands: commands}
 		entry, planError = ddl.Plan(state, ddl.Request{FormatVersion: c.config.FormatVersion, Statement: statement, StreamSnapshots: snapshots})
 		return entry.Change
 	})

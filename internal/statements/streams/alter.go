@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/stream"
 	"lodestone.example/lodestone.git/internal/sql"
-	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
 // pollInterval paces the reads of a shard that has yet to log a statement.
@@ -23,16 +23,16 @@ var errNotLogged = errors.New("a shard has not logged it yet, or its streams are
 
 // Alter runs commands for streams. It needs only the shards that they name, except that RESUME STREAMS after --abandon-ddl needs all.
 // It returns when the streams have moved, and those shards have logged the statement.
-func (s *Service) Alter(ctx context.Context, table *schema.Table, commands []sql.AlterCommand) error {
+func (s *Service) Alter(ctx context.Context, name sql.TableName, commands []sql.AlterCommand) error {
 	if err := s.Catalog.Confirm(ctx); err != nil {
 		return err
 	}
-	table, err := s.findTable(table)
-	if err != nil {
+	table, err := s.Catalog.GetState().Resolve(name)
+	if err := cmp.Or(err, s.Host.GetFormatVersion().Require(clusterformat.Version4, string(commands[0].Kind))); err != nil {
 		return err
 	}
 	snapshots, readError := s.Shards.ReadStreamsOfShards(ctx, table.UUID, listNamedShards(table, commands), stream.Selector{})
-	if err := s.Catalog.AlterStreams(ctx, &sql.AlterTable{Table: ddl.GetName(table), Commands: commands}, snapshots); err != nil {
+	if err := s.Catalog.AlterStreams(ctx, table, commands, snapshots); err != nil {
 		if readError != nil && errcode.Is(err, errcode.TableIsReadOnly) {
 			return errcode.New(errcode.TableIsReadOnly, "%w: %w", err, readError)
 		}

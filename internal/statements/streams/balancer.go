@@ -2,6 +2,7 @@ package streams
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/stream"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
 const (
@@ -28,22 +30,28 @@ const (
 
 // FinishHandovers ends, until ctx does, each handover from this node's shard that the node of its statement has left.
 func (s *Service) FinishHandovers(ctx context.Context) {
-	for earlier := s.Catalog.GetState(); wait.Sleep(ctx, bindInterval/2+rand.N(bindInterval)); earlier = s.Catalog.GetState() {
-		for _, table := range s.Catalog.ListTables() {
-			previous := earlier.FindTableByUUID(table.UUID)
-			if previous == nil || !s.hasRelease(previous.Definition) || !s.hasRelease(table) {
-				continue
-			}
-			stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
-			snapshots, err := s.Shards.ReadStreamsOfShards(stepContext, table.UUID, []int{s.Shard}, stream.Selector{})
-			if err == nil {
-				err = s.Catalog.BindStreams(stepContext, table.UUID, snapshots)
-			}
-			if cancel(); err != nil && ctx.Err() == nil {
+	var state *ddl.State
+	var releasing []*schema.Table // In state.
+	for wait.Sleep(ctx, bindInterval/2+rand.N(bindInterval)) {
+		for _, table := range releasing {
+			if err := s.bindStreams(ctx, table); err != nil && ctx.Err() == nil {
 				s.Logger.Debug("the handover of a stream has not ended, and will be tried again", "table", table.GetQualifiedName(), "error", err)
 			}
 		}
+		if current := s.Catalog.GetState(); current != state {
+			state, releasing = current, slices.DeleteFunc(current.ListStoredTables(), func(table *schema.Table) bool { return !s.hasRelease(table) })
+		}
 	}
+}
+
+func (s *Service) bindStreams(ctx context.Context, table *schema.Table) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	snapshots, err := s.Shards.ReadStreamsOfShards(ctx, table.UUID, []int{s.Shard}, stream.Selector{})
+	if err != nil {
+		return err
+	}
+	return s.Catalog.BindStreams(ctx, table.UUID, snapshots)
 }
 
 func (s *Service) hasRelease(table *schema.Table) bool {
@@ -96,12 +104,8 @@ func (s *Service) balanceTable(ctx context.Context, table *schema.Table, earlier
 		later.others = s.readTargets(ctx, table, s.pickTargets(table))
 		return later
 	}
-	var shards []int
-	for shard := range earlier.others {
-		shards = append(shards, shard)
-	}
 	targets := map[int]stream.Load{}
-	for shard, snapshot := range s.readTargets(ctx, table, shards) {
+	for shard, snapshot := range s.readTargets(ctx, table, slices.Collect(maps.Keys(earlier.others))) {
 		targets[shard] = stream.MeasureLoad(streams, shard, earlier.others[shard], snapshot, interval)
 	}
 	s.moveStreams(ctx, table, stream.PlanMoves(load, targets))
@@ -135,7 +139,7 @@ func (s *Service) moveStreams(ctx context.Context, table *schema.Table, moves []
 	for index, move := range moves {
 		commands[index] = sql.AlterCommand{Kind: sql.MoveStream, Stream: move.Name, Target: uint64(move.Shard)}
 	}
-	if err := s.Alter(ctx, table, commands); err != nil {
+	if err := s.Alter(ctx, ddl.GetName(table), commands); err != nil {
 		s.Logger.Warn("streams have not left a shard that lags", "table", table.GetQualifiedName(), "moves", moves, "error", err)
 		return
 	}

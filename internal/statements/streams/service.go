@@ -5,7 +5,6 @@ package streams
 import (
 	"context"
 	"log/slog"
-	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -46,36 +45,22 @@ func (s *Service) findTable(table *schema.Table) (*schema.Table, error) {
 	return nil, errcode.New(errcode.UnknownTable, "table %s has been dropped", table.GetQualifiedName())
 }
 
-// Read returns the stream of table with name, or all if that is empty. Each has every batch that was acknowledged before the call.
-// It needs only the shards that have a segment of the stream.
+// Read returns the stream of table with name, or all if that is empty. If table is from a catalog that the caller has confirmed, they have
+// every batch that was acknowledged before that. It needs only the shards that have a segment of the stream.
 func (s *Service) Read(ctx context.Context, table *schema.Table, name string) ([]Status, error) {
-	for isConfirmed := false; ; isConfirmed = true {
-		streams, shards, selector := table.GetStreamCatalog(), listShards(table), stream.Selector{}
-		mayHaveMoved := false
-		if name != "" {
-			placement := stream.GetPlacement(streams, name)
-			shards, selector.Names, mayHaveMoved = placement.ListShards(), []string{name}, placement.IsReleased()
-		}
-		snapshots, err := s.Shards.ReadStreamsOfShards(ctx, table.UUID, shards, selector)
-		if err != nil {
-			return nil, err
-		}
-		for _, snapshot := range snapshots {
-			mayHaveMoved = mayHaveMoved || snapshot.Version > table.Version
-		}
-		if isConfirmed || !mayHaveMoved {
-			names := slices.DeleteFunc(stream.ListNames(streams, snapshots), func(listed string) bool { return name != "" && listed != name })
-			statuses := make([]Status, len(names))
-			for index, listed := range names {
-				statuses[index] = Status{Name: listed, Progress: stream.GetProgress(streams, listed, snapshots)}
-			}
-			return statuses, nil
-		}
-		if err := s.Catalog.Confirm(ctx); err != nil {
-			return nil, err
-		}
-		if table, err = s.findTable(table); err != nil {
-			return nil, err
+	streams, shards, selector := table.GetStreamCatalog(), listShards(table), stream.Selector{}
+	if name != "" {
+		shards, selector.Names = stream.GetPlacement(streams, name).ListShards(), []string{name}
+	}
+	snapshots, err := s.Shards.ReadStreamsOfShards(ctx, table.UUID, shards, selector)
+	if err != nil {
+		return nil, err
+	}
+	var statuses []Status
+	for _, listed := range stream.ListNames(streams, snapshots) {
+		if name == "" || listed == name {
+			statuses = append(statuses, Status{Name: listed, Progress: stream.GetProgress(streams, listed, snapshots)})
 		}
 	}
+	return statuses, nil
 }
