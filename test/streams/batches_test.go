@@ -82,6 +82,8 @@ func testBatchWithoutRows(f *fixture) {
 	}
 	f.node.MustExecuteWithRetries(f.t, client.Request{Query: "INSERT INTO events SELECT 'empty', 1 WHERE 0", Settings: buildSettings("empty", 10, 15)})
 	f.requireOverlap("empty", 0, 10, 15)
+	f.query("CREATE TABLE spaces (id UInt8) ENGINE = MergeTree ORDER BY id")
+	f.node.MustExecuteWithRetries(f.t, client.Request{Query: "INSERT INTO spaces FORMAT RowBinary", Data: []byte(" "), Settings: buildSettings("s", 0, 1)})
 	request = buildBatch("empty", 15, 20)
 	request.Settings["insert_stream_is_empty"] = "1"
 	f.requireError(request, errcode.BadArguments, "has 5 rows")

@@ -200,7 +200,7 @@ func (x *statement) runInsert(parsed *sql.Insert, dataPrefix string) error {
 	}
 	// After a dropped connection, some clients repeat an insert without its body and trust the status.
 	isStream := insert.Input().Kind == identity.Stream
-	if isStream && !hasContent && !x.settings.InsertStreamIsEmpty {
+	if isStream && !hasContent && !insert.HasRows() && !x.settings.InsertStreamIsEmpty {
 		return errcode.New(errcode.NoDataToInsert, "the INSERT has no data; to consume offsets without rows, set insert_stream_is_empty = 1")
 	}
 	result, err := insert.Commit(ctx)
