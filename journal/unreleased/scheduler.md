@@ -1,6 +1,6 @@
 # One scheduler for inserts, queries and merges
 
-This entry describes commit 4651145. That work is not in the product.
+This entry describes commit 4651145. The product has [a port of it](../scheduler.md).
 
 **Problem.** Five controllers acted on overload with separate signals, and none of them covered queries. 200 dashboard clients took the
 median insert from 10 ms to 3 s, and the 120-node drain collapsed ([the drill as an ordinary client](../ordinary-clients.md)).
