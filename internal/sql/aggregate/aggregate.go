@@ -58,7 +58,8 @@ type Function struct {
 	// IsSetSize says that the state is an array, any part of which is a state too, and that the result is the count of its distinct elements.
 	IsSetSize bool
 	// slideFrames, if not nil, replaces the accumulator for window frames that overlap much.
-	slideFrames frameEvaluator
+	slideFrames     frameEvaluator
+	newStateBuilder func() StateBuilder // Optional.
 }
 
 // ResetAccumulator returns an accumulator without groups. It can reuse the memory of old, which is one of f or nil.

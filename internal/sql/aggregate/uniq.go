@@ -19,7 +19,8 @@ const maximumHashCapacity = maximumSampledHashes * 3 / 2
 
 func resolveUniq(call) (*Function, error) {
 	stateType := column.TupleOf(column.UInt64, column.ArrayOf(column.UInt64))
-	return &Function{ResultType: column.UInt64, StateType: stateType, NewAccumulator: func() Accumulator { return &hashSamples{} }}, nil
+	return &Function{ResultType: column.UInt64, StateType: stateType, NewAccumulator: func() Accumulator { return &hashSamples{} },
+		newStateBuilder: func() StateBuilder { return &hashLog{} }}, nil
 }
 
 // hashSamples estimates distinct counts by adaptive sampling: it keeps every hash up to a threshold, which it
@@ -85,11 +86,16 @@ func (s *hashSamples) appendHash(id uint32, hash uint64) {
 // compact leaves at most maximumSampledHashes hashes in a group, all distinct and within its threshold.
 func (s *hashSamples) compact(id uint32) {
 	hashes := s.deduplicator.deduplicate(keepUpTo(s.hashes[id], s.thresholds[id]))
+	s.hashes[id], s.thresholds[id] = limitSample(hashes, s.thresholds[id])
+}
+
+// limitSample halves threshold until at most maximumSampledHashes of the distinct hashes are within it.
+func limitSample(hashes []uint64, threshold uint64) ([]uint64, uint64) {
 	for len(hashes) > maximumSampledHashes {
-		s.thresholds[id] >>= 1
-		hashes = keepUpTo(hashes, s.thresholds[id])
+		threshold >>= 1
+		hashes = keepUpTo(hashes, threshold)
 	}
-	s.hashes[id] = hashes
+	return hashes, threshold
 }
 
 func keepUpTo(hashes []uint64, threshold uint64) []uint64 {

@@ -24,7 +24,7 @@ import (
 
 // testPartition is the only partition of a table with the columns key and value, and a store for its sums by key.
 type testPartition struct {
-	t         *testing.T
+	t         testing.TB
 	random    *rand.Rand
 	table     *schema.Table
 	fs        *vfs.MemFS
@@ -33,7 +33,7 @@ type testPartition struct {
 	store     *Store
 }
 
-func newTestPartition(t *testing.T, seed uint64) *testPartition {
+func newTestPartition(t testing.TB, seed uint64) *testPartition {
 	p := &testPartition{t: t, random: rand.New(rand.NewPCG(seed, 0)), fs: vfs.NewMem(), table: &schema.Table{
 		UUID: "uuid", Database: "default", Name: "events", Version: 1, NextColumnID: 3, SortKey: []schema.ColumnID{2},
 		Columns:     []schema.Column{{ID: 1, Name: "key", Type: column.UInt64}, {ID: 2, Name: "value", Type: column.UInt64}},

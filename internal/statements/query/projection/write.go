@@ -27,19 +27,21 @@ const scanLimitBytes = 256 << 20
 // spanWriter aggregates the input of one span, and writes a file whenever the states reach Config.FileBytes.
 type spanWriter struct {
 	*Store
-	cache        *cache
-	worker       *scheduler.Worker
-	name         fileName
-	keys         *hashtable.Table
-	accumulators []aggregate.Accumulator
-	hasInput     bool     // Since the last file.
-	rowCounts    []uint64 // Of the files that have been written.
+	cache     *cache
+	worker    *scheduler.Worker
+	name      fileName
+	keys      *hashtable.Table
+	builders  []aggregate.StateBuilder // They are accumulators if hasStates.
+	hasStates bool                     // The input has states, not rows of the table.
+	buffer    []byte
+	hasInput  bool     // Since the last file.
+	rowCounts []uint64 // Of the files that have been written.
 }
 
 // writeSpan returns a span without references. input has rows of the table, or states of the projection.
 func (s *Store) writeSpan(ctx context.Context, c *cache, name fileName, input *part.Snapshot) (*span, error) {
 	name.buildID = max(rand.Uint64(), 1)
-	w := &spanWriter{Store: s, cache: c, name: name}
+	w := &spanWriter{Store: s, cache: c, name: name, hasStates: input.Table == c.projection.StateTable}
 	w.worker = scheduler.Default.NewTask(scheduler.Merge, time.Now()).NewWorker()
 	defer w.worker.Release()
 	w.resetGroups()
@@ -79,7 +81,12 @@ func (w *spanWriter) resetGroups() {
 		keyTypes = append(keyTypes, key.Type)
 	}
 	w.keys, w.hasInput = hashtable.New(keyTypes), false
-	w.accumulators = column.MapSlice(projection.Functions, func(f *aggregate.Function) aggregate.Accumulator { return f.NewAccumulator() })
+	w.builders = column.MapSlice(projection.Functions, func(f *aggregate.Function) aggregate.StateBuilder {
+		if w.hasStates {
+			return f.NewAccumulator()
+		}
+		return f.NewStateBuilder()
+	})
 }
 
 // addInput uses one thread, which aggregates several times the rows that a node can insert.
@@ -91,8 +98,7 @@ func (w *spanWriter) addInput(ctx context.Context, input *part.Snapshot) error {
 	for _, call := range projection.Aggregate.Calls {
 		names = append(names, call.Arguments...)
 	}
-	hasStates := input.Table == projection.StateTable
-	if hasStates {
+	if w.hasStates {
 		request.Columns, steps, names = nil, nil, nil
 		for _, stored := range input.Table.Columns {
 			request.Columns = append(request.Columns, plan.SourceColumn{Field: column.Field{Name: stored.Name, Type: stored.Type}, ID: stored.ID})
@@ -111,25 +117,25 @@ func (w *spanWriter) addInput(ctx context.Context, input *part.Snapshot) error {
 		if err := w.worker.Acquire(ctx); err != nil {
 			return err
 		}
-		return w.addBlock(block, hasStates)
+		return w.addBlock(block)
 	})
 }
 
 // addBlock takes the keys, and then the state or the arguments of each call.
-func (w *spanWriter) addBlock(block *column.Block, hasStates bool) error {
+func (w *spanWriter) addBlock(block *column.Block) error {
 	step := w.cache.projection.Aggregate
 	groups, values := w.keys.Insert(block.Vectors[:len(step.Keys)], block.RowCount), block.Vectors[len(step.Keys):]
 	sizeBytes := w.keys.SizeBytes()
-	for index, accumulator := range w.accumulators {
-		accumulator.Grow(w.keys.Len())
-		if !hasStates {
+	for index, builder := range w.builders {
+		builder.Grow(w.keys.Len())
+		if !w.hasStates {
 			argumentCount := len(step.Calls[index].Arguments)
-			accumulator.Add(groups, values[:argumentCount])
+			builder.Add(groups, values[:argumentCount])
 			values = values[argumentCount:]
-		} else if err := accumulator.MergeStates(groups.GetRowIDs(), values[index]); err != nil {
+		} else if err := builder.(aggregate.Accumulator).MergeStates(groups.GetRowIDs(), values[index]); err != nil {
 			return err
 		}
-		sizeBytes += accumulator.SizeBytes()
+		sizeBytes += builder.SizeBytes()
 	}
 	if w.hasInput = true; sizeBytes < w.config.FileBytes {
 		return nil
@@ -138,17 +144,19 @@ func (w *spanWriter) addBlock(block *column.Block, hasStates bool) error {
 }
 
 func (w *spanWriter) writeFile() (err error) {
-	var data []byte
+	w.buffer = w.buffer[:0]
 	states := &column.Block{}
 	if w.hasInput {
 		ids := column.FillSequence(nil, w.keys.Len())
 		states.RowCount, states.Vectors = len(ids), w.keys.GatherKeys(ids)
-		for _, accumulator := range w.accumulators {
-			states.Vectors = append(states.Vectors, accumulator.GatherStates(ids))
+		for _, builder := range w.builders {
+			states.Vectors = append(states.Vectors, builder.GatherStates(ids))
 		}
 		w.resetGroups()
 		inserts := []part.Insert{{RowCount: uint64(len(ids)), AttemptIDSum: w.name.buildID}}
-		if data, err = part.Build(nil, part.Identity{Table: w.cache.projection.StateTable, PartitionID: w.name.partitionID, Inserts: inserts}, states); err != nil {
+		identity := part.Identity{Table: w.cache.projection.StateTable, PartitionID: w.name.partitionID, Inserts: inserts}
+		// Hashes do not compress, so the estimate of Build would be too low.
+		if w.buffer, err = part.Build(column.Grow(w.buffer, states.SizeBytes()), identity, states); err != nil {
 			return err
 		}
 	}
@@ -158,7 +166,7 @@ func (w *spanWriter) writeFile() (err error) {
 		return err
 	}
 	w.rowCounts, file = append(w.rowCounts, uint64(states.RowCount)), w.config.ApplyDiskReserve(file)
-	_, err = file.Write(data)
+	_, err = file.Write(w.buffer)
 	// Without the sync, a power loss could leave a name with damaged content, which would fail a query once.
 	return errors.Join(err, file.Sync(), file.Close())
 }
