@@ -128,7 +128,7 @@ func newNativeEncoder(options WriterOptions) encoder {
 func (e *nativeEncoder) encodeHeader(_ *writer, fields []column.Field) { e.fields = fields }
 
 func (e *nativeEncoder) encodeBlock(output *writer, block *column.Block) {
-	output.buffer, e.hasBlock = nativeblock.Append(output.buffer, e.fields, block, e.options), true
+	output.buffer, e.hasBlock = nativeblock.Append(output.buffer, column.HideStates(e.fields), block, e.options), true
 }
 
 func (e *nativeEncoder) encodeTotals(*writer, *column.Block) {}

@@ -137,6 +137,7 @@ func (e *rowEncoder) encodeHeader(output *writer, fields []column.Field) {
 		return
 	}
 	if e.startsWithColumnCount {
+		fields = column.HideStates(fields)
 		output.buffer = binary.AppendUvarint(output.buffer, uint64(len(fields)))
 	}
 	if e.flattensTuples {

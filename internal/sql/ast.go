@@ -182,6 +182,7 @@ type TableSource struct {
 	Select   *Select
 	Function *Function // Such as numbers(10).
 	Alias    string
+	IsFinal  bool
 }
 
 // JoinKind is the direction of a join.

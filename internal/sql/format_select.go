@@ -92,6 +92,9 @@ func (f *formatter) writeTableSource(source *TableSource) {
 	if source.Alias != "" {
 		f.write(" AS ", QuoteName(source.Alias))
 	}
+	if source.IsFinal {
+		f.write(" FINAL")
+	}
 }
 
 func (f *formatter) writeJoin(join Join) {

@@ -136,7 +136,7 @@ var columnKeywords = newKeywordSet("DEFAULT MATERIALIZED ALIAS EPHEMERAL")
 func (p *parser) parseColumnDefinition() ColumnDefinition {
 	definition := ColumnDefinition{Name: p.parseColumnName()}
 	if !p.token.isIn(columnKeywords) {
-		definition.Type = p.parseColumnType()
+		definition.Type, definition.SimpleFunction = p.parseColumnType()
 	}
 	for {
 		p.refuse("a column with ", "ALIAS", "EPHEMERAL", "TTL", "STATISTICS", "AUTO_INCREMENT")
@@ -154,7 +154,7 @@ func (p *parser) parseColumnDefinition() ColumnDefinition {
 	}
 }
 
-func (p *parser) parseColumnType() *column.Type {
+func (p *parser) parseColumnType() (t *column.Type, simpleFunction string) {
 	start := p.token.start
 	name := p.parseTypeName()
 	if p.accept("NULL") {
@@ -166,7 +166,11 @@ func (p *parser) parseColumnType() *column.Type {
 	} else if p.accept("NOT NULL") && t.Nullable {
 		p.failAt(start, errcode.SyntaxError, "Syntax error: NOT NULL contradicts the type %s", t)
 	}
-	return t
+	simpleFunction = column.FindSimpleFunction(name)
+	if strings.Count(strings.ToLower(name), "simpleaggregatefunction(") > min(len(simpleFunction), 1) {
+		p.failAt(start, errcode.NotImplemented, "a SimpleAggregateFunction within another type is not supported")
+	}
+	return t, simpleFunction
 }
 
 func (p *parser) parseDrop() Statement {

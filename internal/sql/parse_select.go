@@ -160,7 +160,8 @@ func (p *parser) parseTableSource() *TableSource {
 		source.Table = p.parseTableName()
 	}
 	source.Alias = p.parseAlias(true)
-	p.refuse("", "FINAL", "SAMPLE")
+	source.IsFinal = p.accept("FINAL")
+	p.refuse("", "SAMPLE")
 	return source
 }
 

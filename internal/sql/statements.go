@@ -22,12 +22,13 @@ type DropDatabase struct {
 
 // ColumnDefinition declares a column.
 type ColumnDefinition struct {
-	Name        string
-	Type        *column.Type // Nil if the default expression determines it.
-	DefaultKind schema.DefaultKind
-	Default     Expression
-	Comment     string
-	Codec       string // The text between the parentheses of CODEC.
+	Name           string
+	Type           *column.Type // Nil if the default expression determines it.
+	SimpleFunction string       // Of a SimpleAggregateFunction.
+	DefaultKind    schema.DefaultKind
+	Default        Expression
+	Comment        string
+	Codec          string // The text between the parentheses of CODEC.
 }
 
 // CreateTable is CREATE TABLE.

@@ -41,7 +41,7 @@ var simpleTypes = func() map[string]*Type {
 
 // unsupportedTypes lists ClickHouse types that Lodestone does not store.
 var unsupportedTypes = strings.Fields(`int128 int256 uint128 uint256 decimal256 bfloat16 json object dynamic variant
-	nested aggregatefunction simpleaggregatefunction point ring polygon multipolygon linestring time time64`)
+	nested point ring polygon multipolygon linestring time time64`)
 
 var decimalPrecisions = map[string]int{"decimal32": 9, "decimal64": 18, "decimal128": 38}
 
@@ -220,7 +220,7 @@ func (p *typeParser) parseType(depth int) *Type {
 	case "decimal", "numeric", "dec":
 		return p.parseDecimal()
 	case "decimal32", "decimal64", "decimal128", "fixedstring", "enum", "enum8", "enum16",
-		"nullable", "lowcardinality", "array", "map", "tuple":
+		"nullable", "lowcardinality", "array", "map", "tuple", "aggregatefunction", "simpleaggregatefunction":
 		p.expect('(')
 		t := p.parseParameters(family, depth)
 		p.expect(')')
@@ -265,6 +265,10 @@ func (p *typeParser) parseParameters(family string, depth int) *Type {
 		return MapOf(key, p.parseType(depth+1))
 	case "tuple":
 		return p.parseTuple(depth)
+	case "aggregatefunction":
+		return StateOf(p.parseState(depth))
+	case "simpleaggregatefunction":
+		return p.parseSimpleState(depth)
 	}
 	precision := decimalPrecisions[family]
 	return DecimalOf(precision, p.readInteger("scale", 0, precision))

@@ -108,6 +108,7 @@ type Type struct {
 	EnumValues     []EnumValue // Sorted by Value.
 	Elements       []*Type     // Array: the element. Map: key and value. Tuple: the fields.
 	FieldNames     []string    // Tuple. Nil if the fields have no names.
+	State          *StateType  // Set for an AggregateFunction, whose Kind is KindString.
 }
 
 // The types without parameters.
@@ -183,7 +184,7 @@ func (t *Type) Equal(other *Type) bool {
 	return t == other || t.Kind == other.Kind && t.Nullable == other.Nullable &&
 		t.LowCardinality == other.LowCardinality && t.Precision == other.Precision && t.Scale == other.Scale &&
 		t.Length == other.Length && t.TimeZone == other.TimeZone && slices.Equal(t.EnumValues, other.EnumValues) &&
-		slices.Equal(t.FieldNames, other.FieldNames) && slices.EqualFunc(t.Elements, other.Elements, (*Type).Equal)
+		t.State.isEqual(other.State) && slices.Equal(t.FieldNames, other.FieldNames) && slices.EqualFunc(t.Elements, other.Elements, (*Type).Equal)
 }
 
 // String returns the name that ClickHouse gives the type.
@@ -201,6 +202,9 @@ func (t *Type) format(linePrefix string) string {
 	}
 	if parameters := t.formatParameters(linePrefix); len(parameters) > 0 {
 		name += opening + strings.Join(parameters, separator) + ")"
+	}
+	if t.State != nil && t.Kind == KindString {
+		name = t.State.String()
 	}
 	if t.Nullable {
 		name = "Nullable(" + name + ")"

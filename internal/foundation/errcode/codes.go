@@ -78,6 +78,7 @@ const (
 	AccessDenied                     Code = 497
 	AuthenticationFailed             Code = 516
 	ClusterDoesntExist               Code = 701
+	IllegalFinal                     Code = 181
 	NoSuchProjectionInTable          Code = 582
 	IllegalProjection                Code = 583
 	ProjectionNotUsed                Code = 584
@@ -162,6 +163,7 @@ var descriptions = map[Code]struct {
 	AccessDenied:                     {"ACCESS_DENIED", http.StatusForbidden},
 	AuthenticationFailed:             {"AUTHENTICATION_FAILED", http.StatusForbidden},
 	ClusterDoesntExist:               {"CLUSTER_DOESNT_EXIST", http.StatusBadRequest},
+	IllegalFinal:                     {"ILLEGAL_FINAL", http.StatusBadRequest},
 	NoSuchProjectionInTable:          {"NO_SUCH_PROJECTION_IN_TABLE", http.StatusBadRequest},
 	IllegalProjection:                {"ILLEGAL_PROJECTION", http.StatusBadRequest},
 	ProjectionNotUsed:                {"PROJECTION_NOT_USED", http.StatusBadRequest},

@@ -60,7 +60,7 @@ func (t *Table) GetDeduplicationWindow() (seconds, insertCount uint64) {
 		value, err := strconv.ParseUint(t.Settings[name], 10, 64)
 		return value, err == nil
 	}
-	if !strings.HasPrefix(t.GetEngine(), ReplicatedMergeTree) {
+	if !strings.HasPrefix(t.GetEngine(), ReplicatedPrefix) {
 		insertCount, _ = getSetting(NonReplicatedWindowSetting)
 		return 0, insertCount
 	}

@@ -42,6 +42,9 @@ type Column struct {
 	// FunctionVersion is that of the statement that defined Expression. Version 3 was recorded only by ADD COLUMN, and earlier
 	// versions never. In Deduplication.DroppedColumns it is FunctionVersion3, or 0 if an earlier release dropped the column.
 	FunctionVersion int `json:"function_version,omitempty"`
+	// SimpleFunction is f of SimpleAggregateFunction(f, Type). IsSummed marks a column that SummingMergeTree adds up.
+	SimpleFunction string `json:"simple_function,omitempty"`
+	IsSummed       bool   `json:"is_summed,omitempty"`
 }
 
 // Table is the definition of a table at one version. It is immutable and shared by pointer.

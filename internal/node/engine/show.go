@@ -133,7 +133,7 @@ func (x *execution) describe(ctx context.Context, statement *sql.Describe) error
 	}
 	columns := []rowColumn[schema.Column]{
 		stringColumn("name", func(c schema.Column) string { return c.Name }),
-		stringColumn("type", func(c schema.Column) string { return c.Type.String() }),
+		stringColumn("type", func(c schema.Column) string { return c.FormatType() }),
 		stringColumn("default_type", func(c schema.Column) string { return string(c.DefaultKind) }),
 		stringColumn("default_expression", func(c schema.Column) string { return c.Expression }),
 		stringColumn("comment", func(c schema.Column) string { return c.Comment }),

@@ -133,7 +133,7 @@ func (e *Engine) defineColumns() *query.VirtualTable {
 		stringColumn("database", func(c row) string { return c.table.Database }),
 		stringColumn("table", func(c row) string { return c.table.Name }),
 		stringColumn("name", func(c row) string { return c.Name }),
-		stringColumn("type", func(c row) string { return c.Type.String() }),
+		stringColumn("type", func(c row) string { return c.FormatType() }),
 		uint64Column("position", func(c row) int { return c.position }),
 		stringColumn("default_kind", func(c row) string { return string(c.DefaultKind) }),
 		stringColumn("default_expression", func(c row) string { return c.Expression }),

@@ -94,7 +94,9 @@ type definition struct {
 	caseInsensitive bool
 }
 
-var definitions = buildDefinitions()
+var definitions map[string]definition
+
+func init() { definitions = buildDefinitions() } // Some functions resolve others, so an initializer would be a cycle.
 
 func buildDefinitions() map[string]definition {
 	unary := func(resolve func(call) (*Function, error)) definition {
@@ -143,6 +145,9 @@ func buildDefinitions() map[string]definition {
 		"topK":            collector(resolveTopK, 2),
 		"sumWithOverflow": unary(resolveSumWithOverflow),
 	}
+	for _, name := range []string{"sum", "min", "max"} {
+		result[name+"Map"] = definition{minimumArguments: 1, maximumArguments: 2, resolve: resolveMap(name)}
+	}
 	for suffix, method := range quantileMethods {
 		result["quantile"+suffix] = collector(resolveQuantile(method, false), 1)
 		result["median"+suffix] = collector(resolveQuantile(method, false), 0)
@@ -174,9 +179,9 @@ func findDefinition(name string) (definition, bool) {
 }
 
 // maximumCombinators bounds the suffixes of one name.
-const maximumCombinators = 4
+const maximumCombinators = 5
 
-// suffixes lists the combinators. Resolve refuses the last four by name.
+// suffixes lists the combinators. Resolve refuses the last by name.
 var suffixes = []string{
 	"If", "Distinct", "OrNull", "OrDefault", "Array", RespectNullsSuffix, "SimpleState", "State", "Merge", "ForEach",
 }
@@ -229,6 +234,12 @@ func Resolve(name string, parameters []float64, types []*column.Type) (*Function
 		return resolveOrEmpty(innerCall, suffix == "OrNull")
 	case "Array":
 		return resolveArray(innerCall)
+	case "State":
+		return resolveState(innerCall)
+	case "SimpleState":
+		return resolveSimpleState(innerCall)
+	case "Merge":
+		return resolveMerge(innerCall)
 	case RespectNullsSuffix:
 		return resolveRespectNulls(innerCall)
 	}

@@ -109,6 +109,9 @@ func Prepare(from, to *column.Type, mode Mode) (Conversion, error) {
 		mode |= DefaultOnFailure
 	}
 	p, ok := planNullable(from, to, mode)
+	if to.State != nil && from.Kind != column.KindNothing {
+		ok = ok && from.Kind == column.KindString && (from.State == nil || from.State.HasEncodingOf(to.State))
+	}
 	if !ok {
 		return Conversion{}, errcode.New(errcode.CannotConvertType, "cannot convert %s to %s", from, to)
 	}

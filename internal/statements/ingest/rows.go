@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/aggregate"
 	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/sql/layout"
@@ -236,6 +237,11 @@ func (i *Insert) convertBatch(batch *format.Batch) (supplied insertid.SuppliedCo
 		supplied.Vectors[index], err = i.convertVector(batch.Block.Vectors[fieldIndex], field, i.table.Columns[index].Type, batch.NullsAreDefaults)
 		if err != nil {
 			return supplied, err
+		}
+		if t := i.table.Columns[index].Type; t.State != nil {
+			if row, err := aggregate.CheckStates(supplied.Vectors[index], t); err != nil {
+				return supplied, fmt.Errorf("row %d, column %q: %w", i.result.RowCount+uint64(row)+1, field.Name, err)
+			}
 		}
 	}
 	return supplied, nil

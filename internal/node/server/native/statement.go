@@ -425,9 +425,9 @@ func (s *statement) appendBlock(packetType proto.ServerCode, block *column.Block
 	s.output.PutString("") // Table name.
 	options := nativeblock.Options{Revision: s.revision}
 	if !s.query.isCompressed {
-		s.output.Buf = nativeblock.Append(s.output.Buf, s.fields, block, options)
+		s.output.Buf = nativeblock.Append(s.output.Buf, column.HideStates(s.fields), block, options)
 		return
 	}
-	s.blockBuffer = nativeblock.Append(s.blockBuffer[:0], s.fields, block, options)
+	s.blockBuffer = nativeblock.Append(s.blockBuffer[:0], column.HideStates(s.fields), block, options)
 	s.output.Buf = compress.AppendFrames(s.output.Buf, s.blockBuffer, dataformat.GetCompressionMethod(&s.settings))
 }

@@ -46,11 +46,12 @@ func defineTable(statement *sql.CreateTable, source *schema.Table) (*schema.Tabl
 		}
 	}
 	engine := cmp.Or(statement.Engine, sql.NewCall(schema.MergeTree))
-	if engine.Name != schema.MergeTree && engine.Name != schema.ReplicatedMergeTree {
+	if !isStoredEngine(engine.Name) {
 		return nil, errcode.New(errcode.NotImplemented,
-			"the table engine %.100s is not supported; use MergeTree, ReplicatedMergeTree, Distributed, Null or Kafka", engine.Name)
+			"the table engine %.100s is not supported; use MergeTree, SummingMergeTree or AggregatingMergeTree, each also as Replicated, or Distributed, Null or Kafka", engine.Name)
 	}
-	if err := checkEngineArguments(engine.Name, engine.Arguments); err != nil {
+	arguments, _ := splitEngineArguments(engine)
+	if err := checkEngineArguments(engine.Name, arguments); err != nil {
 		return nil, err
 	}
 	table := &schema.Table{NextColumnID: 1, Engine: formatEngine(engine), Comment: statement.Comment}
@@ -128,7 +129,7 @@ func insertColumn(table *schema.Table, index int, definition sql.ColumnDefinitio
 	}
 	added := schema.Column{
 		ID: table.NextColumnID, Name: definition.Name, Type: definition.Type, DefaultKind: definition.DefaultKind,
-		Comment: definition.Comment, Codec: definition.Codec,
+		Comment: definition.Comment, Codec: definition.Codec, SimpleFunction: definition.SimpleFunction,
 	}
 	if definition.Default != nil {
 		added.Expression = sql.FormatExpression(definition.Default)

@@ -268,7 +268,7 @@ func (p *planner) createTable(statement *sql.CreateTable) error {
 	}
 	definition.UUID, definition.Database, definition.Name, definition.ShardCount = p.UUID, name.Database, name.Name, p.ShardCount
 	p.recordFunctionVersions(definition, &schema.Table{}, true)
-	if err := cmp.Or(validateTable(definition, &schema.Table{}), p.requireKnownFunctions(definition), p.checkProjections(definition)); err != nil {
+	if err := cmp.Or(validateTable(definition, &schema.Table{}), p.requireKnownFunctions(definition), p.checkCollapsing(definition, &schema.Table{}), p.checkProjections(definition)); err != nil {
 		return err
 	}
 	table := &Table{Definition: definition, PassedFenceVersion: 1}
@@ -371,7 +371,7 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 			return err
 		}
 	}
-	return cmp.Or(validateTable(&definition, stored), p.requireKnownFunctions(&definition), p.checkProjections(&definition), p.checkDependentViews(&definition))
+	return cmp.Or(validateTable(&definition, stored), p.requireKnownFunctions(&definition), p.checkCollapsing(&definition, stored), p.checkProjections(&definition), p.checkDependentViews(&definition))
 }
 
 func (p *planner) describeCommand(altered *schema.Table, command sql.AlterCommand) {

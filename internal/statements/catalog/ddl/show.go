@@ -89,7 +89,7 @@ func formatStored(text string) string {
 }
 
 func formatColumn(c schema.Column) string {
-	text := sql.Backquote(c.Name) + " " + c.Type.String()
+	text := sql.Backquote(c.Name) + " " + c.FormatType()
 	if c.DefaultKind != schema.NoDefault {
 		text += " " + string(c.DefaultKind) + " " + formatStored(c.Expression)
 	}

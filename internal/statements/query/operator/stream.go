@@ -17,6 +17,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/sql/aggregate"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 )
@@ -279,7 +280,7 @@ func RunWorkers(ctx context.Context, workerCount int, work func(ctx context.Cont
 func CatchPanic(run func() error) (err error) {
 	defer func() {
 		value := recover()
-		if cause, _ := value.(error); errors.Is(cause, column.ErrOffsetOverflow) {
+		if cause, _ := value.(error); errors.Is(cause, column.ErrOffsetOverflow) || errors.Is(cause, aggregate.ErrInvalidInput) {
 			err = cause
 		} else if value != nil {
 			slog.Error("panic in a query", "panic", value, "stack", string(debug.Stack()))

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/aggregate"
 )
@@ -32,8 +33,10 @@ type scopeColumn struct {
 
 // scopeTable holds the names that can qualify a column.
 type scopeTable struct {
-	alias string
-	name  sql.TableName
+	alias   string
+	name    sql.TableName
+	isFinal bool          // FINAL has not been applied yet.
+	stored  *schema.Table // Nil for another source.
 }
 
 // hasQualifier reports whether qualifier names t. The name of a table with an alias is not valid if it is the alias

@@ -21,6 +21,9 @@ func FindVersion4Feature(shardSteps []Step) string {
 				if strings.Contains(call.Function, aggregate.RespectNullsSuffix) {
 					return "RESPECT NULLS"
 				}
+				if aggregate.NeedsVersion4(call.Function) {
+					return "the function " + call.Function
+				}
 			}
 		}
 	}

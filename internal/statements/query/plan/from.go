@@ -22,7 +22,7 @@ func (b *binder) analyzeSource(source *sql.TableSource) (*Pipeline, []scopeColum
 	if err != nil {
 		return nil, nil, err
 	}
-	table, query, scope := &scopeTable{alias: source.Alias, name: source.Table}, source.Select, b.with
+	table, query, scope := &scopeTable{alias: source.Alias, name: source.Table, isFinal: source.IsFinal}, source.Select, b.with
 	b.tables = append(b.tables, table)
 	if source.Function != nil {
 		return b.analyzeTableFunction(source.Function, table)
@@ -124,6 +124,7 @@ func (b *binder) analyzeTable(table *scopeTable, scope Scope) (*Pipeline, []scop
 	if scope == ThisNode && b.with.settings.ReadScope != settings.ReadScopeReplica {
 		scope = OneReplicaPerShard
 	}
+	table.stored = stored
 	planned := &Table{UUID: stored.UUID, Name: table.name, Version: stored.Version, ShardCount: stored.ShardCount, definition: stored}
 	return b.newSource(Source{Table: planned, Scope: scope}, table, stored.Columns)
 }
@@ -145,6 +146,12 @@ func (b *binder) newSource(source Source, table *scopeTable, definitions []schem
 		})
 	}
 	pipeline := &Pipeline{Source: source}
+	if table.stored != nil {
+		if err := b.addCollapse(pipeline, table.stored, columns, table.isFinal); err != nil {
+			return nil, nil, err
+		}
+		table.isFinal = false
+	}
 	return pipeline, columns, b.addTableFilter(pipeline, table, columns)
 }
 

@@ -52,6 +52,8 @@ type Source struct {
 	Scope   Scope
 	// Projection, if not nil, can answer the first aggregation of the steps.
 	Projection *ProjectionRead `cbor:",omitempty"`
+
+	collapse *collapse // Set if optimizePipeline may remove those steps.
 }
 
 // Scope says which nodes read a source.

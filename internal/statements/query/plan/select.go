@@ -121,6 +121,11 @@ func (s *selectAnalyzer) addFrom() (err error) {
 	if s.pipeline, s.columns, err = s.analyzeSource(s.query.From); err != nil {
 		return err
 	}
+	defer func() {
+		if err == nil && slices.ContainsFunc(s.tables, func(table *scopeTable) bool { return table.isFinal }) {
+			err = errcode.New(errcode.IllegalFinal, "FINAL applies only to a stored table")
+		}
+	}()
 	for _, clause := range s.query.Joins {
 		if clause.Source == nil {
 			err = s.addArrayJoin(clause)
