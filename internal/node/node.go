@@ -206,6 +206,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 		filesystem = writeCache
 	}
 	partCache := part.NewCache(filesystem, part.CacheOptions{MaximumMemoryBytes: budget.partCacheBytes, MaximumOpenFiles: n.descriptors.openPartCount})
+	delayedExpiries := make(chan string, 1)
 	// This takes the lock on the data directory, so it precedes everything else that writes there.
 	n.host, err = replica.Open(replica.Config{
 		Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory, FS: filesystem, WriteCache: writeCache,
@@ -213,6 +214,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 		PartCache:           partCache,
 		JournalCacheBytes:   budget.journalCacheBytes,
 		MergeMemoryBytes:    budget.mergeBytes,
+		DelayedExpiries:     delayedExpiries,
 		ManualRestore:       cluster.Restore == config.RestoreManual,
 		FetchBytesPerSecond: int64(cluster.Limits.FetchMiBPerSecond) << 20,
 		CompileTable:        func(table *schema.Table) (replica.TableLayout, error) { return layout.Get(table) },
@@ -227,7 +229,8 @@ func (n *node) assembleServices(budget memoryBudget) error {
 		}
 	})
 	tables, err := catalog.Open(catalog.Config{Topology: nodes, NodeName: n.Name, Directory: n.DataDirectory,
-		PeerClient: n.peerClient, PeerServer: n.peerServer, Host: n.host, Shards: shards, Logger: n.Logger, DescribeQuery: view.Describe, CheckProjection: plan.CheckProjection,
+		PeerClient: n.peerClient, PeerServer: n.peerServer, Host: n.host, Shards: shards, Logger: n.Logger, DescribeQuery: view.Describe,
+		CheckProjection: plan.CheckProjection, CheckRollup: plan.CheckRollup,
 		Registry: n.host.GetRegistry(), FormatVersion: n.host.GetFormatVersion, ManualRestore: cluster.Restore == config.RestoreManual})
 	if err != nil {
 		return err
@@ -245,7 +248,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	inserts, err := ingest.New(ingest.Config{NodeName: n.Name, Shard: n.own.Shard, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards, Streams: shards,
 		ReadShardSize: shards.ReadSize,
 		FormatVersion: n.host.GetFormatVersion, FindTable: findTable, Catalog: tables, MayHaveOlderInserts: n.host.MayHaveOlderInserts(), ApplyDiskReserve: n.host.ApplyDiskReserve,
-		SpillDirectory: filepath.Join(n.DataDirectory, "tmp", "ingest"), MemoryBytes: budget.ingestBytes})
+		SpillDirectory: filepath.Join(n.DataDirectory, "tmp", "ingest"), CheckViews: view.CheckRows, MemoryBytes: budget.ingestBytes})
 	if err != nil {
 		return err
 	}
@@ -266,6 +269,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 		Projections: n.startProjections(tables, partCache, budget),
 		Logger:      n.Logger, GetCurrentTopology: n.currentTopology.Load, QueryMemoryLimitBytes: budget.queryBytes, QueryDisk: queryDisk})
 	n.runUntilCleanup(statements.GetKafka().Run)
+	n.runUntilCleanup(func(ctx context.Context) { statements.RunArchives(ctx, delayedExpiries) })
 	var monitor coordinator.Monitor
 	n.admin = admin.New(admin.Config{Topology: nodes, NodeName: n.Name, RestoreMode: cluster.Restore, Authenticator: n.authenticator,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Logger: n.Logger,

@@ -70,6 +70,8 @@ type Config struct {
 	PartCache      *part.Cache
 	CompileTable   func(*schema.Table) (TableLayout, error)
 	ManualRestore  bool
+	// DelayedExpiries, which can be nil, gets the UUID of a table whose TTL waits for an archive, unless it is full.
+	DelayedExpiries chan<- string
 	// FetchBytesPerSecond caps the download of missing parts. 0 means no cap.
 	FetchBytesPerSecond int64
 	// MergeMemoryBytes decides the count of merge workers, and the budget of merges of long keys and wide rows.

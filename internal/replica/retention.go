@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
@@ -60,7 +62,7 @@ func (g *group) expireParts(ctx context.Context) error {
 	}
 	defer snapshot.Release()
 	handles, checkErr := g.expiryChecker.listExpiredFiles(ctx, snapshot, layout, now.Unix())
-	if handles == nil {
+	if handles = g.keepArchivedFiles(snapshot.Table, handles); len(handles) == 0 {
 		return checkErr
 	}
 	var expired []manifest.Range
@@ -75,6 +77,24 @@ func (g *group) expireParts(ctx context.Context) error {
 	g.logger.Info("dropping parts whose TTL has passed", "count", len(expired))
 	_, err := g.submit(ctx, &replication.Request{Drop: &replication.Drop{Parts: expired, Version: snapshot.Table.Version}})
 	return errors.Join(err, checkErr)
+}
+
+// keepArchivedFiles omits those of files from which a materialized view still derives its rows.
+func (g *group) keepArchivedFiles(table *schema.Table, files []*part.File) []*part.File {
+	if !table.IsRollupSource() {
+		return files
+	}
+	return slices.DeleteFunc(files, func(file *part.File) bool {
+		isArchived, err := file.MapInserts(func(insert part.Insert) bool { return table.IsArchived(insert.TableVersion) })
+		if !slices.Contains(isArchived, false) {
+			return err != nil
+		}
+		select {
+		case g.host.config.DelayedExpiries <- table.UUID:
+		default:
+		}
+		return true
+	})
 }
 
 // sweepBlockIndex deletes the block IDs that begin with firstByte and whose rows have all been dropped. They count

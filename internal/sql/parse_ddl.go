@@ -209,9 +209,11 @@ func (p *parser) parseAlter() *AlterTable {
 
 func (p *parser) parseAlterCommand() AlterCommand {
 	command := AlterCommand{Kind: acceptAny(p, AddColumn, DropColumn, CommentColumn, ModifyTTL, RemoveTTL, ModifyComment,
-		DropPartition, DetachPartition, AttachPartition, Freeze, Unfreeze, AttachBackup, AddProjection, DropProjection, MaterializeProjection,
+		DropPartition, DetachPartition, AttachPartition, Freeze, Unfreeze, AttachBackup, ModifyQuery, AddProjection, DropProjection, MaterializeProjection,
 		MoveStream, SkipStream, ResumeStreams)}
 	switch command.Kind {
+	case ModifyQuery:
+		command.Query = p.parseSelect()
 	case AddProjection, DropProjection, MaterializeProjection:
 		p.parseProjectionCommand(&command)
 	case AddColumn:

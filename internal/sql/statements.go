@@ -87,6 +87,7 @@ const (
 	Unfreeze        AlterKind = "UNFREEZE"
 	AttachBackup    AlterKind = "ATTACH BACKUP" // Loads a frozen copy. ClickHouse has no such command.
 
+	ModifyQuery           AlterKind = "MODIFY QUERY"
 	AddProjection         AlterKind = "ADD PROJECTION"
 	DropProjection        AlterKind = "DROP PROJECTION"
 	MaterializeProjection AlterKind = "MATERIALIZE PROJECTION"
@@ -105,6 +106,7 @@ type AlterCommand struct {
 	Partition        Partition
 	LoadedPartitions []Partition          // AttachBackup.
 	Projection       ProjectionDefinition // Only AddProjection sets more than its Name.
+	Query            *Select              // ModifyQuery.
 	BackupName       string               // Freeze, Unfreeze and AttachBackup.
 	Stream           string               // MoveStream and SkipStream.
 	Target           uint64               // The shard of MoveStream, or the offset of SkipStream.

@@ -74,6 +74,11 @@ type Table struct {
 	Comment    string            `json:"comment,omitempty"`
 
 	Projections []Projection `json:"projections,omitempty"`
+	// Rollups has the views from stored tables that read or write the table. RollupVersion is the version at which they last changed the
+	// rows that a read derives. A shard refuses such a read if it was planned earlier.
+	Rollups       []Rollup `json:"rollups,omitempty"`
+	RollupVersion uint64   `json:"rollup_version,omitempty"`
+	Seal          *Seal    `json:"seal,omitempty"`
 
 	// SkippedColumnIDs holds the ranges that forced generations have skipped. Only abandoned DDL has used them.
 	SkippedColumnIDs []ColumnIDRange `json:"skipped_column_ids,omitempty"`

@@ -52,6 +52,15 @@ func (x *execution) runBackupCommand(ctx context.Context, statement *sql.AlterTa
 		return errcode.New(errcode.BadArguments, "table %s has shards 1 to %d, and node %s belongs to shard %d: use ON CLUSTER, or a node of the table",
 			ddl.GetName(table), table.ShardCount, x.node.Name, x.node.Shard)
 	}
+	if command.Kind == sql.AttachBackup && table.IsRollupSource() {
+		return errcode.New(errcode.NotImplemented, "a load into %s is not supported while materialized views read it, because they would count "+
+			"the rows again; drop the views first", ddl.GetName(table))
+	}
+	if command.Kind == sql.Freeze && table.IsRollupTarget() {
+		if err := x.archiveRollups(ctx, table); err != nil {
+			return err
+		}
+	}
 	request := maintenanceRequest{
 		Action: string(command.Kind), PartitionID: partitionID, BackupName: command.BackupName, AllowsNewerRows: x.settings.AllowNonEmptyTables,
 		TableUUID: table.UUID, TableVersion: table.Version, Statement: backupStatement{NodeName: x.node.Name, ID: rand.Uint64()},

@@ -77,6 +77,7 @@ func New(config Config) *Engine {
 	maintainMethod.Handle(config.PeerServer, e.handleMaintenance)
 	checkBackupStatementMethod.Handle(config.PeerServer, e.handleCheckBackupStatement)
 	findExpiredRowsMethod.Handle(config.PeerServer, e.handleFindExpiredRows)
+	findNewInsertsMethod.Handle(config.PeerServer, e.handleFindNewInserts)
 	inspectBackupMethod.Handle(config.PeerServer, e.handleInspectBackup)
 	return e
 }
@@ -178,5 +179,5 @@ func (x *execution) execute(ctx context.Context, statement sql.Statement) error 
 func (x *execution) changeCatalog(ctx context.Context, statement sql.Statement) error {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(x.settings.DistributedDDLTaskTimeout, settings.Default().DistributedDDLTaskTimeout))
 	defer cancel()
-	return x.config.Catalog.Execute(ctx, statement, x.session.Database)
+	return x.executeWithArchives(ctx, statement, x.session.Database)
 }

@@ -104,6 +104,10 @@ func (e *Engine) handleMaintenance(ctx context.Context, request *maintenanceRequ
 		err = host.Restart(ctx, request.TableUUID)
 	case string(sql.MaterializeProjection):
 		err = e.materializeProjection(ctx, request)
+	case prepareArchiveAction:
+		err = e.prepareArchive(ctx, request)
+	case writeArchiveAction:
+		err = e.writeArchive(ctx, request)
 	case expirePartsAction:
 		err = host.ExpireParts(ctx, request.TableUUID)
 	case removeDroppedColumnsAction:

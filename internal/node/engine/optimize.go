@@ -41,6 +41,11 @@ func (x *execution) optimize(ctx context.Context, statement *sql.Optimize) error
 		return err
 	}
 	appliesTTL := statement.Final && table.TTL != ""
+	if appliesTTL {
+		if err := x.archiveRollups(ctx, table); err != nil {
+			return err
+		}
+	}
 	err = runForEach(listGroups(table), tableShard.String, func(group tableShard) error {
 		if appliesTTL { // A merge would join the expired parts with others. checkExpiredRows reports what a failure leaves.
 			_, _ = callAnyReplica(ctx, x.Engine, group.shard, maintainMethod, request)

@@ -17,7 +17,8 @@ import (
 type Request struct {
 	TableVersion uint64           `cbor:"1,keyasint,omitzero"`
 	Blocks       []manifest.Block `cbor:"2,keyasint,omitzero"`
-	// IsVersionExact refuses the request, with the code VersionPassed, in a group that is past TableVersion.
+	// IsVersionExact refuses the request, with the code VersionPassed, in a group that is past TableVersion. Any later
+	// version also outdates its ticket.
 	IsVersionExact bool `cbor:"3,keyasint,omitzero"`
 	// Partitions, which are sorted, are checked against the part limit now instead of at the commit, when their parts are staged.
 	Partitions []string `cbor:"4,keyasint,omitzero"`
@@ -80,7 +81,7 @@ func (t *Tickets) Reserve(shard Shard, request *Request) (Grant, *Refusal) {
 	t.lastSequence++
 	t.open[t.lastSequence] = &reservation{
 		deadline: shard.Elapsed + ticketTimeout, role: request.Role, blocks: request.Blocks, verdicts: grant.Verdicts,
-		admittedPartitions: request.Partitions, version: version,
+		admittedPartitions: request.Partitions, version: version, isVersionExact: request.IsVersionExact,
 	}
 	grant.Ticket = manifest.Ticket{Epoch: t.epoch, Sequence: t.lastSequence}
 	grant.SalvageLookupTicket = manifest.Ticket{Epoch: t.epoch, Sequence: t.salvageLookupSequence}

@@ -81,6 +81,7 @@ type reservation struct {
 	laterOperations []manifest.PartitionOperation
 	// version is the table's at the reservation, and fenceVersion the highest of the changes proposed since.
 	version, fenceVersion uint64
+	isVersionExact        bool // Every change is then a fence.
 }
 
 // NewTickets returns the state of a leader at the start of epoch.
@@ -159,6 +160,9 @@ func (t *Tickets) AddProposal(entry *manifest.Entry, clock manifest.InsertClock)
 		for _, reserved := range t.open {
 			reserved.laterOperations = append(reserved.laterOperations, entry.Change.Operations...)
 			reserved.fenceVersion = max(reserved.fenceVersion, entry.Change.FenceVersion)
+			if reserved.isVersionExact {
+				reserved.fenceVersion = max(reserved.fenceVersion, entry.Change.Version)
+			}
 		}
 	}
 }

@@ -183,7 +183,7 @@ const maximumCombinators = 5
 
 // suffixes lists the combinators. Resolve refuses the last by name.
 var suffixes = []string{
-	"If", "Distinct", "OrNull", "OrDefault", "Array", RespectNullsSuffix, "SimpleState", "State", "Merge", "ForEach",
+	"If", "Distinct", "OrNull", "OrDefault", "Array", RespectNullsSuffix, "SimpleState", "State", "Merge", PartialSuffix, FinalSuffix, "ForEach",
 }
 
 // splitName returns the name without its last combinator, and that combinator.
@@ -238,6 +238,10 @@ func Resolve(name string, parameters []float64, types []*column.Type) (*Function
 		return resolveState(innerCall)
 	case "SimpleState":
 		return resolveSimpleState(innerCall)
+	case PartialSuffix:
+		return resolvePartial(innerCall)
+	case FinalSuffix:
+		return resolveFinal(innerCall)
 	case "Merge":
 		return resolveMerge(innerCall)
 	case RespectNullsSuffix:

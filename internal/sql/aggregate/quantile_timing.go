@@ -9,7 +9,6 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/hashtable"
-	"lodestone.example/lodestone.git/internal/sql/expr/function"
 )
 
 // These are the constants of ClickHouse, so that the results are equal.
@@ -57,7 +56,7 @@ func getBucketTiming(bucket int) int {
 		return maximumTiming
 	}
 	index := bucket - firstRoundedTiming
-	return firstRoundedTiming + index*timingBucketWidth + int(function.MixIntHash32(uint64(index))%timingBucketWidth) - timingBucketWidth/2
+	return firstRoundedTiming + index*timingBucketWidth + int(hashtable.MixIntHash32(uint64(index))%timingBucketWidth) - timingBucketWidth/2
 }
 
 // timingHistogram splits each count in two, because most groups need only the low 16 bits.

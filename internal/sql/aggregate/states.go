@@ -3,7 +3,6 @@ package aggregate
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -66,9 +65,14 @@ func resolveState(c call) (*Function, error) {
 	if _, suffix := splitName(strings.TrimSuffix(c.name, "If")); suffix == "Merge" {
 		resultType = c.types[0].Base()
 	}
+	return encodeResults(inner, resultType), nil
+}
+
+// encodeResults returns inner with its encoded states, of type resultType, as results.
+func encodeResults(inner *Function, resultType *column.Type) *Function {
 	return &Function{ResultType: resultType, StateType: inner.StateType, newStateBuilder: inner.newStateBuilder, NewAccumulator: func() Accumulator {
 		return &stateEncoder{inner.NewAccumulator()}
-	}}, nil
+	}}
 }
 
 func getCanonicalName(name string) string {
@@ -105,17 +109,22 @@ func resolveMerge(c call) (*Function, error) {
 	if !merged.HasEncodingOf(stored) {
 		return nil, errcode.New(errcode.IllegalTypeOfArgument, "aggregate function %sMerge does not accept the states of another function: %s", c.name, stored)
 	}
+	function, err := decodeArguments(merged)
+	if err == nil && c.types[0].Nullable {
+		return filterRows(function, false), nil
+	}
+	return function, err
+}
+
+// decodeArguments returns the function that merges the encoded states of merged.
+func decodeArguments(merged column.StateType) (*Function, error) {
 	inner, err := Resolve(merged.Function, merged.Parameters, merged.Arguments)
 	if err != nil {
 		return nil, err
 	}
-	function := wrapInput(inner, func(accumulator Accumulator) Accumulator {
+	return wrapInput(inner, func(accumulator Accumulator) Accumulator {
 		return &stateMerger{Accumulator: accumulator, decoder: stateDecoder{stateType: inner.StateType}}
-	})
-	if c.types[0].Nullable {
-		return filterRows(function, false), nil
-	}
-	return function, nil
+	}), nil
 }
 
 // stateMerger merges the encoded states of its argument into the embedded accumulator.
@@ -146,31 +155,46 @@ func ResolveState(t *column.Type) (*Function, error) {
 	return Resolve(t.State.Function, t.State.Parameters, t.State.Arguments)
 }
 
+// mergeSeparately returns an accumulator with one group for each of the encoded states.
+func (f *Function) mergeSeparately(states column.Vector) (Accumulator, error) {
+	decoder := stateDecoder{stateType: f.StateType}
+	decoded, rows, err := decoder.decodeStates(states.(column.StringVector))
+	if err != nil {
+		return nil, err
+	}
+	accumulator := f.NewAccumulator()
+	accumulator.Grow(states.Len())
+	return accumulator, accumulator.MergeStates(rows, decoded)
+}
+
+// separateStateCount bounds the groups of mergeSeparately, each of which can take far more memory than its encoded state.
+const separateStateCount = 64
+
+// FinalizeStates returns the result of each of the encoded states.
+func (f *Function) FinalizeStates(states column.Vector) (column.Vector, error) {
+	results := column.NewVector(f.ResultType)
+	for start := 0; start < states.Len(); start += separateStateCount {
+		count := min(separateStateCount, states.Len()-start)
+		accumulator, err := f.mergeSeparately(states.Slice(start, start+count))
+		if err != nil {
+			return nil, errcode.New(errcode.IncorrectData, "%w: %v", ErrInvalidInput, err)
+		}
+		results.AppendRange(accumulator.GatherResults(context.Background(), column.FillSequence(nil, count), 1), 0, count)
+	}
+	return results, nil
+}
+
 // CheckStates returns the first row of states, which have type t, that cannot be merged.
 func CheckStates(states column.Vector, t *column.Type) (row int, err error) {
 	function, err := ResolveState(t)
-	if err != nil {
-		return 0, err
-	}
-	decoder := stateDecoder{stateType: function.StateType}
-	checkRange := func(start, end int) error {
-		decoded, rows, err := decoder.decodeStates(states.Slice(start, end).(column.StringVector))
-		if err != nil {
-			return err
-		}
-		accumulator := function.NewAccumulator()
-		accumulator.Grow(end - start)
-		return accumulator.MergeStates(rows, decoded)
-	}
-	const chunkRows = 64 // An accumulator can take far more memory for a group than its encoded state has.
-	for start := 0; start < states.Len(); start += chunkRows {
-		if end := min(start+chunkRows, states.Len()); checkRange(start, end) != nil {
-			for row := start; row < end; row++ {
-				if err := checkRange(row, row+1); err != nil {
-					return row, errcode.New(errcode.IncorrectData, "the value is not a state of %s from Lodestone: %s", t, fmt.Sprint(err))
-				}
+	for start := 0; start < states.Len() && err == nil; start += separateStateCount {
+		end := min(start+separateStateCount, states.Len())
+		_, chunkError := function.mergeSeparately(states.Slice(start, end))
+		for row = start; row < end && chunkError != nil; row++ {
+			if _, err := function.mergeSeparately(states.Slice(row, row+1)); err != nil {
+				return row, errcode.New(errcode.IncorrectData, "the value is not a state of %s from Lodestone: %v", t, err)
 			}
 		}
 	}
-	return 0, nil
+	return 0, err
 }

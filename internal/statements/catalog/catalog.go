@@ -75,6 +75,7 @@ type Config struct {
 	FormatVersion   clusterformat.Source
 	DescribeQuery   ddl.QueryDescriber
 	CheckProjection ddl.ProjectionChecker
+	CheckRollup     ddl.RollupChecker
 	Logger          *slog.Logger // Nil means slog.Default.
 	// ManualRestore leaves the repair of a damaged witness to Restore.
 	ManualRestore bool

@@ -26,7 +26,7 @@ const unavailableTimeout = 8 * time.Second
 // nodes of each of its shards have installed it. If a statement that fails can have an effect, its error is a permanent Unfinished.
 func (c *Catalog) Execute(ctx context.Context, statement sql.Statement, sessionDatabase string) error {
 	request := ddl.Request{FormatVersion: c.config.FormatVersion, Statement: statement, Database: sessionDatabase, ShardCount: len(c.config.Topology.Shards)}
-	request.DescribeQuery, request.CheckProjection = c.config.DescribeQuery, c.config.CheckProjection
+	request.DescribeQuery, request.CheckProjection, request.CheckRollup = c.config.DescribeQuery, c.config.CheckProjection, c.config.CheckRollup
 	var entry ddl.Entry
 	var planError error
 	checkClient := func() error { return cmp.Or(ctx.Err(), clientconn.Check(ctx)) }

@@ -83,6 +83,11 @@ func (i *Insert) adoptDefinition(table *schema.Table) error {
 
 // hasSameMeaning reports whether the rows that were read lack nothing that the input says under the definition table.
 func (i *Insert) hasSameMeaning(table *schema.Table) bool {
+	for _, rollup := range table.Rollups { // A new query cannot check the rows that have been spilled.
+		if rollup.CanFail && i.spill != nil && !slices.ContainsFunc(i.table.Rollups, func(r schema.Rollup) bool { return r.Query == rollup.Query }) {
+			return false
+		}
+	}
 	hasLostField := false
 	for _, previous := range i.table.Columns {
 		current := table.FindColumnByID(previous.ID)

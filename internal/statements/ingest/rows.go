@@ -29,6 +29,9 @@ const (
 	vectorOverheadBytes = 96
 )
 
+// ErrTooManyPartitions refuses an insert with rows of more than maxPartitionCount partitions.
+var ErrTooManyPartitions = fmt.Errorf("the insert has rows of more than %d partitions; split it by partition", maxPartitionCount)
+
 // partitionRows holds an insert's rows of one partition. Each block has all columns of the table.
 type partitionRows struct {
 	id, text string
@@ -76,6 +79,11 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 	}
 	if i.options.Sink != nil {
 		return i.passToSink(block)
+	}
+	if i.table.IsRollupSource() {
+		if err := i.service.config.CheckViews(i.ctx, i.table, block); err != nil {
+			return err
+		}
 	}
 	partitions, err := i.layout.SplitByPartitionWithResources(block, i.newResources(0))
 	if err != nil {
@@ -278,7 +286,7 @@ func (i *Insert) bufferBlock(block *column.Block, partitions []layout.Partition,
 				return errcode.New(errcode.BadArguments, "the insert has rows of more than max_partitions_per_insert_block = %d partitions", limit)
 			}
 			if len(i.partitions) == maxPartitionCount {
-				return errcode.New(errcode.BadArguments, "the insert has rows of more than %d partitions; split it by partition", maxPartitionCount)
+				return errcode.New(errcode.BadArguments, "%w", ErrTooManyPartitions)
 			}
 			i.partitions = slices.Insert(i.partitions, index, &partitionRows{id: partition.ID, text: partition.Text})
 		}

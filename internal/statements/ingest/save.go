@@ -116,8 +116,9 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 }
 
 // isVersionExact reports whether another attempt of the same client request may have saved the rows. A drop forgets their block ID.
+// The views of a table also need that, because they divide its inserts by version.
 func (r *commitRequest) isVersionExact() bool {
-	return r.isForwarded || errors.Is(r.err, errWindowPassed)
+	return r.isForwarded || errors.Is(r.err, errWindowPassed) || r.Table.Rollups != nil
 }
 
 // acceptSelection returns nil if the rows are to be written. It runs after the reservation: a DROP PARTITION that follows
@@ -130,6 +131,8 @@ func (r *commitRequest) acceptSelection(selection shard.Selection) error {
 		return errForwardAfterWindow
 	case len(selection.SavedPartitions) == 0 && r.HasOutdatedLookups(selection.SalvageLookupTicket):
 		return contentid.ErrLookupsOutdated
+	case slices.ContainsFunc(r.partitions, func(partition *partitionRows) bool { return r.Table.Seal.Contains(partition.id) }):
+		return errcode.New(errcode.TableIsReadOnly, "a partition of the insert is being dropped or detached; retry the insert")
 	}
 	if err := r.checkRepeat(selection); err != nil {
 		return err

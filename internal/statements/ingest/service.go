@@ -35,6 +35,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -103,6 +104,8 @@ type Config struct {
 	Shards        Shards
 	Streams       StreamReader
 	FormatVersion clusterformat.Source
+	// CheckViews fails if a materialized view of table would fail for rows. It is needed for a table with schema.Rollup.CanFail.
+	CheckViews func(ctx context.Context, table *schema.Table, rows *column.Block) error
 	// FindTable returns this node's current definition of a table, or nil. It must not block.
 	FindTable func(uuid string) *schema.Table
 	// ReadShardSize is shard.Client.ReadSize. Only a node with a Shard needs it.

@@ -78,6 +78,7 @@ type Request struct {
 	IsAdmin           bool                      // For virtual tables.
 	Progress          *Progress                 // Optional. Run makes it follow the query.
 	CheckUnscopedRead func(sql.TableName) error // See plan.Options.
+	Archive           *plan.ArchiveRead         // See plan.Options.
 	// OnStart, if not nil, is called once before WriteHeader. stale says whether any shard is omitted, or
 	// answers from data that can lack acknowledged inserts.
 	OnStart func(stale bool)
@@ -194,7 +195,7 @@ func (e *Executor) execute(ctx context.Context, request Request, use func(contex
 	hasLimit := false
 	x, err := e.runWithRestarts(ctx, request, func(ctx context.Context, x *execution) error {
 		options := plan.Options{ClusterName: e.config.Topology.ClusterName, Settings: request.Settings, Parameters: request.Parameters}
-		options.CheckUnscopedRead = request.CheckUnscopedRead
+		options.CheckUnscopedRead, options.Archive = request.CheckUnscopedRead, request.Archive
 		statement, err := plan.Analyze(ctx, request.Select, x, options)
 		if err != nil {
 			return err

@@ -157,6 +157,9 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 		if err := r.recordState(snapshot); err != nil {
 			return nil, err
 		}
+		if snapshot, err = r.applyRollups(snapshot); err != nil {
+			return nil, err
+		}
 		scanned := snapshot
 		if projected = r.openProjection(snapshot); projected != nil {
 			defer projected.Release()
@@ -181,6 +184,12 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 		defer r.isScanned.Store(true)
 		// The wait counts as scanning, so that a replica with a stuck disk is replaced.
 		return cmp.Or(runSource(scanContext, newConsumer), waitUntilDurable(ctx))
+	}
+	if index := slices.IndexFunc(steps, hasAggregate); index >= 0 && projected != nil {
+		if source, err = r.aggregateWithProjection(source, steps[:index+1], projected); err != nil {
+			return nil, err
+		}
+		steps, projected = steps[index+1:], nil
 	}
 	stream, err := r.applySteps(r.environment, source, steps)
 	if err != nil {

@@ -21,6 +21,27 @@ func (r *fragmentRun) openProjection(snapshot *part.Snapshot) *projection.Read {
 	return nil
 }
 
+func hasAggregate(step plan.Step) bool { return step.Aggregate != nil }
+
+// aggregateWithProjection returns the result of steps, which end with an aggregation, on uncovered and on the covered rows of read.
+func (r *fragmentRun) aggregateWithProjection(uncovered operator.Stream, steps []plan.Step, read *projection.Read) (operator.Stream, error) {
+	rowSteps, aggregate := splitAggregate(steps)
+	rows, err := r.applySteps(r.environment, uncovered, rowSteps)
+	if err != nil {
+		return operator.Stream{}, err
+	}
+	aggregation, err := r.environment.NewAggregation(aggregate, rows.Fields)
+	if err != nil {
+		return operator.Stream{}, err
+	}
+	return aggregation.NewResultStream(func(ctx context.Context) error {
+		if err := aggregation.AddRows(ctx, rows); err != nil {
+			return err
+		}
+		return r.addCoveredRows(ctx, read, aggregation)
+	}).Select(steps[len(rowSteps)].Output), nil
+}
+
 // addCoveredRows adds to aggregation what the fragment's steps would make of read.Covered.
 func (r *fragmentRun) addCoveredRows(ctx context.Context, read *projection.Read, aggregation *operator.Aggregation) error {
 	r.isScanned.Store(false)
@@ -56,7 +77,7 @@ func (r *fragmentRun) addCoveredRows(ctx context.Context, read *projection.Read,
 // listRemainderSteps returns the steps before the aggregation, with the remainder of the projection in their first filter.
 func (r *fragmentRun) listRemainderSteps() []plan.Step {
 	source := r.fragment.Source
-	steps, _ := splitAggregate(r.fragment.Steps)
+	steps := r.fragment.Steps[:slices.IndexFunc(r.fragment.Steps, hasAggregate)]
 	conditions := []sql.Expression{source.Projection.Remainder.Expression}
 	output := column.MapSlice(source.Columns, func(c plan.SourceColumn) string { return c.Name })
 	if len(steps) > 0 && steps[0].Filter != nil {

@@ -8,6 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
 )
 
 // testCatalog applies each planned entry at once.
@@ -29,7 +30,7 @@ func (c *testCatalog) execute(text string) error {
 		return err
 	}
 	entry, err := ddl.Plan(c.state, ddl.Request{
-		Statement: statement, UUID: fmt.Sprint("uuid", c.state.Version), ShardCount: 2, DescribeQuery: Describe,
+		Statement: statement, UUID: fmt.Sprint("uuid", c.state.Version), ShardCount: 2, DescribeQuery: Describe, CheckRollup: plan.CheckRollup,
 		FormatVersion: func() clusterformat.Version { return c.formatVersion },
 	})
 	if entry.Change == nil {

@@ -53,7 +53,7 @@ func Analyze(ctx context.Context, view, source *schema.Table, memory *operator.M
 	if err != nil {
 		return nil, nil, err
 	}
-	query, options := parsed.(*sql.Select), plan.Options{Settings: settings.Default()}
+	query, options := parsed.(*sql.Select), plan.Options{Settings: settings.Default(), ReadsInsertedRows: true}
 	for _, setting := range query.Settings {
 		if err := options.Settings.Set(setting.Name, setting.Value); err != nil {
 			return nil, nil, err

@@ -53,7 +53,7 @@ type Insert struct {
 	// ClockSeconds is the deduplication clock of the shard at that reservation. It is 0 before format version 3, and after a replay.
 	ClockSeconds uint64
 	Keys         schema.InsertKeys
-	// SourceVersion is the TableVersion that the last replay has replaced, or 0.
+	// SourceVersion is the lowest TableVersion that a replay has replaced, or 0.
 	SourceVersion uint64
 	// ReservedIndex is the last applied index at the reservation. It is 0 before format version 4, and after a replay.
 	ReservedIndex uint64

@@ -3,6 +3,7 @@ package part
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,8 +24,9 @@ type Partition struct {
 
 	rangesByColumn sync.Map // schema.ColumnID to Ranges.
 	// loadMutex makes the queries that reach a restarted node together read each footer once.
-	loadMutex   sync.Mutex
-	isPreloaded atomic.Bool
+	loadMutex     sync.Mutex
+	isPreloaded   atomic.Bool
+	latestVersion atomic.Uint64 // 0 until GetLatestVersion has succeeded.
 }
 
 // NewPartition returns a partition that keeps files without a copy.
@@ -60,6 +62,24 @@ func (p *Partition) GetRanges(id schema.ColumnID) Ranges {
 	ranges := all.computeUnion()
 	p.rangesByColumn.Store(id, ranges)
 	return ranges
+}
+
+// GetLatestVersion returns the highest Summary.TableVersion of the files. It is cached. A file that cannot be read makes it
+// the largest number, so that the error is reported by the query that needs the file.
+func (p *Partition) GetLatestVersion() uint64 {
+	version := p.latestVersion.Load()
+	if version != 0 {
+		return version
+	}
+	for _, file := range p.Files {
+		summary, err := file.Summary()
+		if err != nil {
+			return math.MaxUint64
+		}
+		version = max(version, summary.TableVersion)
+	}
+	p.latestVersion.Store(version)
+	return version
 }
 
 // PreloadFooters caches the footers of the files while the cache is less than half full. A second call does
@@ -102,7 +122,8 @@ type Snapshot struct {
 	Index, RowDigest uint64
 	// ReleasePartition, if not nil, releases the files of Partitions[index] before the others. It is idempotent.
 	ReleasePartition func(index int)
-	// SelectInserts, if not nil, restricts the snapshot to some inserts. It returns a flag for each insert of a file, or nil for all.
+	// SelectInserts, if not nil, restricts the snapshot to some inserts. It returns a flag for each insert of a file, nil for
+	// all, or an empty list for none.
 	SelectInserts func(*File) ([]bool, error)
 	// WaitUntilDurable, if not nil, returns once no crash can make a later snapshot of this replica older.
 	// A query calls it before its first output, so that the fsync overlaps the scan.
@@ -121,9 +142,12 @@ func (s *Snapshot) RestrictInserts(selectInserts func(*File) ([]bool, error)) {
 		if err := cmp.Or(earlierError, err); err != nil || earlier == nil {
 			return later, err
 		}
-		both := slices.Clone(earlier)
-		for index, isSelected := range later {
-			both[index] = both[index] && isSelected
+		if later == nil || len(earlier) == 0 {
+			return earlier, nil
+		}
+		both := slices.Clone(later)
+		for index := range both {
+			both[index] = both[index] && earlier[index]
 		}
 		return both, nil
 	}

@@ -56,6 +56,7 @@ func listEnvironmentFunctions() []definition {
 			b.requireKinds(hasTimeOfDay, arguments...)
 			return b.NewLiteral(cmp.Or(arguments[0].Type.TimeZone, "UTC"))
 		}},
+		{"finalizeAggregation", 1, 1, needsFormatVersion4, bindFinalizeAggregation},
 		{"identity", 1, 1, inspectsType, func(_ *Builder, arguments []*Node) *Node { return arguments[0] }},
 		{"materialize", 1, 1, inspectsType, func(b *Builder, arguments []*Node) *Node {
 			operation := newViewOperation(func(vector column.Vector) column.Vector { return vector })

@@ -10,6 +10,7 @@ import (
 	"github.com/go-faster/city"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/hashtable"
 	"lodestone.example/lodestone.git/internal/sql/cast"
 )
 
@@ -121,17 +122,8 @@ func computeIntHash64(value uint64) uint64 {
 	return value ^ value>>33
 }
 
-// computeIntHash32 is MixIntHash32 with ClickHouse's salt.
-func computeIntHash32(value uint64) uint64 { return MixIntHash32(value ^ 0x75d9543de018bf45) }
-
-// MixIntHash32 is Thomas Wang's 64-to-32-bit hash with rotations. The hash is the low 32 bits of the result.
-func MixIntHash32(value uint64) uint64 {
-	value = ^value + value<<18
-	value = (value ^ bits.RotateLeft64(value, -31)) * 21
-	value ^= bits.RotateLeft64(value, -11)
-	value += value << 6
-	return value ^ bits.RotateLeft64(value, -22)
-}
+// computeIntHash32 is hashtable.MixIntHash32 with ClickHouse's salt.
+func computeIntHash32(value uint64) uint64 { return hashtable.MixIntHash32(value ^ 0x75d9543de018bf45) }
 
 // combineCityHashes is the Hash128to64 function of CityHash.
 func combineCityHashes(first, second uint64) uint64 {

@@ -39,6 +39,7 @@ type Change struct {
 	StartedShards map[string][]int                         `json:"started_shards,omitempty"`
 	DetachedRows  *GroupDetachedRows                       `json:"detached_rows,omitempty"`
 	Streams       *StreamChange                            `json:"streams,omitempty"`
+	Archive       *ArchiveStep                             `json:"archive,omitempty"`
 	// ExpiredRows and ReloadedRows have no effect. Only release 76083bc writes them.
 	ExpiredRows  json.RawMessage `json:"expired_rows,omitempty"`
 	ReloadedRows json.RawMessage `json:"reloaded_rows,omitempty"`
@@ -170,6 +171,9 @@ func (s *State) applyChange(change *Change) {
 			isStarted := func(shard int) bool { return slices.Contains(shards, shard) }
 			table.UnstartedShards = slices.DeleteFunc(slices.Clone(table.UnstartedShards), isStarted)
 		})
+	}
+	if change.Archive != nil {
+		s.applyArchiveStep(change.Archive)
 	}
 	if record := change.DetachedRows; record != nil {
 		s.updateTable(record.TableUUID, func(table *Table) { table.setDetachedRows(record) })

@@ -26,6 +26,7 @@ type Request struct {
 	ShardCount      int    // Of the cluster.
 	FormatVersion   clusterformat.Source
 	CheckProjection ProjectionChecker
+	CheckRollup     RollupChecker
 	// StreamSnapshots holds, for ALTER TABLE with commands for streams, confirmed reads of all streams of the table, by shard.
 	StreamSnapshots map[int]*stream.Snapshot
 	DescribeQuery   QueryDescriber
@@ -48,6 +49,9 @@ type planner struct {
 	change  Change
 	effects []string // One description for each part of change.
 	entry   Entry
+	// flushedRollups must have been archived since archivedVersions, which are those of AfterArchives.
+	flushedRollups   []schema.Rollup
+	archivedVersions map[string]uint64
 }
 
 func (p *planner) describeEffect(format string, arguments ...any) {
@@ -58,8 +62,13 @@ func (p *planner) describeEffect(format string, arguments ...any) {
 // UNFREEZE, TRUNCATE, or SYSTEM STOP or START MERGES.
 func Plan(state *State, request Request) (Entry, error) {
 	p := &planner{Request: request, state: state, change: Change{Operations: map[string][]manifest.PartitionOperation{}}}
+	if wrapped, ok := p.Statement.(*AfterArchives); ok {
+		p.Statement, p.archivedVersions = wrapped.Statement, wrapped.Versions
+	}
 	var err error
-	switch statement := request.Statement.(type) {
+	switch statement := p.Statement.(type) {
+	case *ArchiveStep:
+		err = p.planArchiveStep(statement)
 	case *sql.CreateDatabase:
 		err = p.createDatabase(statement)
 	case *sql.DropDatabase:
@@ -89,7 +98,8 @@ func Plan(state *State, request Request) (Entry, error) {
 	if p.effects == nil {
 		return p.entry, nil
 	}
-	if err := p.checkRemovalScope(); err != nil {
+	p.removeDroppedRollups()
+	if err := cmp.Or(p.checkRemovalScope(), p.requireArchives()); err != nil {
 		return Entry{}, err
 	}
 	p.change.Summary = fmt.Sprintf("%.*s", maximumSummaryLength, strings.Join(p.effects, "; "))
@@ -320,6 +330,9 @@ var partitionOperations = map[sql.AlterKind]manifest.Operation{
 
 func (p *planner) alterTable(statement *sql.AlterTable) error {
 	name := Qualify(statement.Table, p.Database)
+	if statement.Commands[0].Kind == sql.ModifyQuery {
+		return p.modifyViewQuery(name, statement.Commands)
+	}
 	if input := p.state.FindInputTable(name); input != nil {
 		return p.alterInputTable(input, statement.Commands)
 	}
@@ -371,7 +384,11 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 			return err
 		}
 	}
-	return cmp.Or(validateTable(&definition, stored), p.requireKnownFunctions(&definition), p.checkCollapsing(&definition, stored), p.checkProjections(&definition), p.checkDependentViews(&definition))
+	err = cmp.Or(validateTable(&definition, stored), p.requireKnownFunctions(&definition), p.checkCollapsing(&definition, stored), p.checkProjections(&definition), p.checkDependentViews(&definition))
+	if err != nil {
+		return err
+	}
+	return p.checkRollups(&definition)
 }
 
 func (p *planner) describeCommand(altered *schema.Table, command sql.AlterCommand) {

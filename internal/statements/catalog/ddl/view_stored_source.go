@@ -1,12 +1,157 @@
 package ddl
 
 import (
+	"slices"
+	"strings"
+
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/aggregate"
 )
 
+// RollupChecker fails unless the rows of rollup can be derived from source exactly, and stored in target. It returns
+// the value for rollup.CanFail.
+type RollupChecker func(rollup schema.Rollup, source, target *schema.Table) (canFail bool, err error)
+
 // defineStoredSourceView completes a view whose source is a stored table. If the view owns target, p.change has that already.
-func (p *planner) defineStoredSourceView(_ *schema.Table, _ *sql.CreateView, source, _ *schema.Table) error {
-	return errcode.New(errcode.NotImplemented, "a materialized view that reads a %s table is not supported", GetEngineName(source))
+func (p *planner) defineStoredSourceView(view *schema.Table, statement *sql.CreateView, source, target *schema.Table) error {
+	switch {
+	case source.IsRollupTarget() || target.IsRollupSource():
+		return errcode.New(errcode.NotImplemented, "a chain of materialized views from stored tables is not supported; let each read the first table")
+	case source.ShardCount != target.ShardCount:
+		return errcode.New(errcode.NotImplemented, "the source of the view has %d shards and its target %d; they must be equal", source.ShardCount, target.ShardCount)
+	case statement.Populate && statement.To != nil:
+		return errcode.New(errcode.SyntaxError, "a view with TO cannot have POPULATE; use INSERT ... SELECT for the earlier rows")
+	}
+	if view.View.OwnsTarget && statement.Columns == nil {
+		inferSimpleFunctions(statement.Select, target)
+		view.Columns = ListVisibleColumns(target)
+	}
+	source, target = p.changeDefinition(source.UUID), p.changeDefinition(target.UUID)
+	rollup := schema.Rollup{
+		ViewUUID: view.UUID, ViewName: GetName(view).String(), Query: view.View.Query,
+		SourceUUID: source.UUID, SourceDatabase: source.Database, SourceName: source.Name, TargetUUID: target.UUID,
+	}
+	if !statement.Populate {
+		rollup.FirstVersion, rollup.ArchivedVersion = source.Version, source.Version
+	}
+	if source.Rollups == nil { // An insert that was planned earlier would not insist on its version.
+		source.FenceVersion = source.Version
+	}
+	for _, table := range []*schema.Table{source, target} {
+		table.Rollups, table.RollupVersion = append(slices.Clip(table.Rollups), rollup), table.Version
+	}
+	canFail, err := p.CheckRollup(rollup, source, target)
+	if err == nil && canFail && statement.Populate {
+		return errcode.New(errcode.NotImplemented, "POPULATE is not supported for a query that a row can make fail; use INSERT ... SELECT for the earlier rows")
+	}
+	source.Rollups[len(source.Rollups)-1].CanFail = canFail
+	return err
+}
+
+// inferSimpleFunctions gives the columns of target that query computes with -SimpleState their function, which no type carries.
+func inferSimpleFunctions(query *sql.Select, target *schema.Table) {
+	for _, selected := range query.Columns {
+		value, name := selected, sql.ColumnName(selected)
+		if alias, hasAlias := selected.(*sql.Alias); hasAlias {
+			value, name = alias.Expression, alias.Name
+		}
+		if call, isCall := value.(*sql.Function); isCall && strings.Contains(call.Name, "SimpleState") && target.FindColumn(name) != nil {
+			stored := target.FindColumn(name)
+			stored.SimpleFunction, stored.IsSummed = aggregate.FindSimpleFunction(call.Name), false
+		}
+	}
+}
+
+// checkRollups refuses an ALTER after which a view from or to the table would not be exact.
+func (p *planner) checkRollups(altered *schema.Table) error {
+	for _, rollup := range altered.Rollups {
+		source, target := p.state.FindTableByUUID(rollup.SourceUUID).Definition, altered
+		if altered.IsRollupSource() {
+			source, target = altered, p.state.FindTableByUUID(rollup.TargetUUID).Definition
+		}
+		if _, err := p.CheckRollup(rollup, source, target); err != nil {
+			view := p.state.FindTableByUUID(rollup.ViewUUID).Definition
+			return errcode.New(errcode.IllegalColumn, "the statement would break the materialized view %s: %w", GetName(view), err)
+		}
+	}
+	return nil
+}
+
+// changeRollup calls change with the index of the view in the Rollups of its source and of its target, unless the plan drops them. A
+// target that remains needs the earlier rows of the view first.
+func (p *planner) changeRollup(view *schema.Table, change func(table *schema.Table, index int)) {
+	isOfView := func(rollup schema.Rollup) bool { return rollup.ViewUUID == view.UUID }
+	for _, uuid := range []string{view.View.SourceUUID, view.View.TargetUUID} {
+		if slices.Contains(p.change.DroppedTables, uuid) || !slices.ContainsFunc(p.state.FindTableByUUID(uuid).Definition.Rollups, isOfView) {
+			continue
+		}
+		table := p.changeDefinition(uuid)
+		index := slices.IndexFunc(table.Rollups, isOfView)
+		if uuid == view.View.TargetUUID {
+			p.flushedRollups = append(p.flushedRollups, table.Rollups[index])
+		}
+		table.Rollups, table.RollupVersion = slices.Clone(table.Rollups), table.Version
+		change(table, index)
+	}
+}
+
+// removeDroppedRollups removes the dropped views from the definitions of the tables that remain.
+func (p *planner) removeDroppedRollups() {
+	for _, uuid := range p.change.DroppedTables {
+		if view := p.state.FindTableByUUID(uuid).Definition; view.View != nil {
+			p.changeRollup(view, func(table *schema.Table, index int) {
+				if table.Rollups = slices.Delete(table.Rollups, index, index+1); len(table.Rollups) == 0 {
+					table.Rollups, table.Seal = nil, nil
+				}
+			})
+		}
+	}
+}
+
+// modifyViewQuery plans ALTER TABLE name MODIFY QUERY.
+func (p *planner) modifyViewQuery(name sql.TableName, commands []sql.AlterCommand) error {
+	found, err := p.state.GetTable(name)
+	if err != nil {
+		return err
+	}
+	if found.Definition.View == nil || len(commands) > 1 {
+		return errcode.New(errcode.BadArguments, "MODIFY QUERY must be the only command of an ALTER of a materialized view")
+	}
+	table, described := found.clone(), *found.Definition.View
+	view, target := table.Definition, p.state.FindTableByUUID(described.TargetUUID).Definition
+	query, source, err := p.qualifyViewQuery(commands[0].Query)
+	if err != nil {
+		return err
+	}
+	if source.UUID != described.SourceUUID || source.IsInput() {
+		return errcode.New(errcode.NotImplemented, "MODIFY QUERY is supported only for a view that keeps reading the same stored table")
+	}
+	described.Query, view.View = query, &described
+	fields, err := p.DescribeQuery(view, source)
+	if err == nil {
+		err = checkViewFields(fields, target)
+	}
+	if err != nil {
+		return err
+	}
+	if !described.OwnsTarget {
+		view.Columns = nil
+		for _, field := range fields {
+			view.Columns = append(view.Columns, schema.Column{Name: field.Name, Type: field.Type})
+		}
+	}
+	p.change.Tables = append(p.change.Tables, table)
+	p.describeEffect("ALTER TABLE %s MODIFY QUERY", name)
+	canFail := false
+	p.changeRollup(view, func(changed *schema.Table, index int) {
+		changed.Rollups[index].Query = query
+		canFail, err = p.CheckRollup(changed.Rollups[index], source, target)
+		changed.Rollups[index].CanFail = canFail && changed.UUID == source.UUID
+	})
+	if err != nil || !canFail {
+		return err
+	}
+	return p.consumeSeal(source, []string{""}) // No insert that the new query has not checked may remain.
 }

@@ -43,6 +43,9 @@ type Options struct {
 	Parameters  map[string]string
 	// CheckUnscopedRead, if not nil, can refuse a stored table whose scope neither read_scope nor a table function states.
 	CheckUnscopedRead func(sql.TableName) error
+	// ReadsInsertedRows plans the query of a materialized view, which sees the rows of its source as they are inserted.
+	ReadsInsertedRows bool
+	Archive           *ArchiveRead // Optional.
 
 	isStored bool // The keys and calls of an aggregation are those of stored states, so they stay as written.
 }
@@ -69,6 +72,7 @@ type analyzer struct {
 	subqueryCount int
 	// readsTable and usesProjection cover all pipelines that have been optimized.
 	readsTable, usesProjection bool
+	derivation                 *derivation // Nil outside the query of a materialized view.
 }
 
 func newAnalyzer(ctx context.Context, host Host, options Options, reservation expr.Reservation) *analyzer {

@@ -61,8 +61,10 @@ func (a *analyzer) addCollapse(pipeline *Pipeline, table *schema.Table, columns 
 		}
 		call.Name = a.newName(call.Function+"()", function.ResultType)
 		var result sql.Expression = sql.NewIdentifier(call.Name)
-		if stored.IsSummed {
-			sums = append(sums, sql.NewCall("ifNull", sql.NewCall("notEquals", result, &sql.Literal{Value: uint64(0)}), &sql.Literal{Value: false}))
+		if stored.IsSummed && stored.Type.Nullable { // A row counts unless each sum is the default of its type.
+			sums = append(sums, sql.NewCall("isNotNull", result))
+		} else if stored.IsSummed {
+			sums = append(sums, sql.NewCall("notEquals", result, &sql.Literal{Value: uint64(0)}))
 		}
 		if stored.IsSummed && stored.Type.Kind.IsInteger() { // A sum that does not fit is an error.
 			result = sql.NewCall("accurateCast", result, &sql.Literal{Value: stored.Type.String()})

@@ -55,7 +55,7 @@ func isSameOnEveryNode(e sql.Expression) bool {
 
 // AreRepeatable reports whether the expressions of steps have the same values for a row on every node and in every run.
 func AreRepeatable(steps []Step) bool {
-	return !slices.ContainsFunc(listExpressions(steps), func(e sql.Expression) bool { return !isSameOnEveryNode(e) })
+	return !slices.ContainsFunc(steps, func(step Step) bool { return step.Aggregate != nil }) && !slices.ContainsFunc(listExpressions(steps), func(e sql.Expression) bool { return !isSameOnEveryNode(e) })
 }
 
 // listExpressions returns the expressions that steps evaluate for rows. An element can be nil.

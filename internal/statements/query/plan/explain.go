@@ -57,7 +57,7 @@ func (e *explainer) addSource(source Source, depth int) {
 	title := "Union"
 	switch {
 	case source.Table != nil:
-		title = "Read " + source.Table.Name.String()
+		title = "Read " + source.Table.Name.String() + formatFlag(source.Inserts != nil, "(the inserts that a view has not stored)")
 	case source.Virtual != nil:
 		title = "Read " + source.Virtual.String()
 	case source.Numbers != nil:
@@ -100,7 +100,8 @@ func formatStep(s Step) string {
 			formatClause("AS", formatNames(s.Expand.Copies))
 	case s.Aggregate != nil:
 		return strings.TrimSpace("Aggregate: "+formatList(s.Aggregate.Calls, formatCall)) +
-			formatClause("GROUP BY", formatNames(s.Aggregate.Keys)) + formatFlag(s.Aggregate.WithTotals, "WITH TOTALS")
+			formatClause("GROUP BY", formatNames(s.Aggregate.Keys)) + formatFlag(s.Aggregate.WithTotals, "WITH TOTALS") +
+			formatFlag(s.Aggregate.IsPerShard, "(for each shard)")
 	case s.Fallback != nil:
 		return "If there are no rows: " + s.Fallback.DataName
 	case s.Window != nil:

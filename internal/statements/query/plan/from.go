@@ -101,6 +101,9 @@ func (b *binder) resolveSourceAlias(source *sql.TableSource) (*sql.TableSource, 
 
 // analyzeTable reads a stored or a virtual table. A scope other than ThisNode comes from a table function.
 func (b *binder) analyzeTable(table *scopeTable, scope Scope) (*Pipeline, []scopeColumn, error) {
+	if b.derivation != nil {
+		return b.analyzeViewSource(table)
+	}
 	table.name.Database = cmp.Or(table.name.Database, b.host.GetExpressionOptions().Database)
 	if table.name.Database == "system" && (table.name.Name == "numbers" || table.name.Name == "numbers_mt") {
 		return b.analyzeNumbers(table, &Numbers{Count: unlimitedRows})
@@ -124,7 +127,9 @@ func (b *binder) analyzeTable(table *scopeTable, scope Scope) (*Pipeline, []scop
 	if scope == ThisNode && b.with.settings.ReadScope != settings.ReadScopeReplica {
 		scope = OneReplicaPerShard
 	}
-	table.stored = stored
+	if !b.options.ReadsInsertedRows {
+		table.stored = stored
+	}
 	planned := &Table{UUID: stored.UUID, Name: table.name, Version: stored.Version, ShardCount: stored.ShardCount, definition: stored}
 	return b.newSource(Source{Table: planned, Scope: scope}, table, stored.Columns)
 }
@@ -147,7 +152,11 @@ func (b *binder) newSource(source Source, table *scopeTable, definitions []schem
 	}
 	pipeline := &Pipeline{Source: source}
 	if table.stored != nil {
-		if err := b.addCollapse(pipeline, table.stored, columns, table.isFinal); err != nil {
+		err := b.addRollups(pipeline, table.stored)
+		if err == nil && b.options.Archive == nil {
+			err = b.addCollapse(pipeline, table.stored, columns, table.isFinal)
+		}
+		if err != nil {
 			return nil, nil, err
 		}
 		table.isFinal = false

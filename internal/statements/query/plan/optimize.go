@@ -15,6 +15,7 @@ import (
 func (a *analyzer) optimizePipeline(pipeline *Pipeline) *Pipeline {
 	omitCollapse(pipeline)
 	a.pushFilters(pipeline)
+	a.pushAggregation(pipeline)
 	deferColumns(pipeline)
 	pushLimits(pipeline.Steps)
 	a.pruneColumns(pipeline)
@@ -463,7 +464,7 @@ func Split(steps []Step) (shardSteps, coordinatorSteps []Step) {
 
 // isRowLocal reports whether the step handles each row independently of the others.
 func (s *Step) isRowLocal() bool {
-	return s.Filter != nil || s.Compute != nil || s.ArrayJoin != nil || s.Expand != nil ||
+	return s.Filter != nil || s.Compute != nil || s.ArrayJoin != nil || s.Expand != nil || s.Aggregate != nil && s.Aggregate.IsPerShard ||
 		s.Join != nil && !s.Join.NeedsAllRows() && !s.Join.Right.hasTotals()
 }
 

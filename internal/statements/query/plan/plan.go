@@ -50,10 +50,13 @@ type Source struct {
 	Union   []*Pipeline `cbor:"-"` // The Output of each matches Columns by position.
 	Columns []SourceColumn
 	Scope   Scope
+	// Inserts, if not nil, selects the rows of Table from which a materialized view derives its own.
+	Inserts *schema.InsertRange `cbor:",omitempty"`
 	// Projection, if not nil, can answer the first aggregation of the steps.
 	Projection *ProjectionRead `cbor:",omitempty"`
 
-	collapse *collapse // Set if optimizePipeline may remove those steps.
+	isTargetOfViews bool      // Union has the stored and the derived rows of one table.
+	collapse        *collapse // Set if optimizePipeline may remove those steps.
 }
 
 // Scope says which nodes read a source.
@@ -160,6 +163,8 @@ type Aggregate struct {
 	// WithTotals adds a totals row over the groups that satisfy TotalsFilter, which is optional.
 	WithTotals   bool
 	TotalsFilter Expression
+	// IsPerShard says that the result may have a row for each shard and group, as that of a materialized view.
+	IsPerShard bool `cbor:",omitempty"`
 }
 
 // AggregateCall is Function(Parameters)(Arguments) AS Name.

@@ -138,7 +138,10 @@ func (i *inlinedAggregation) getTimeKind(e sql.Expression) column.Kind {
 }
 
 // tableHost is the Host of a stored query, which reads one table and has no parameter or subquery.
-type tableHost struct{ table *schema.Table }
+type tableHost struct {
+	table     *schema.Table
+	constants map[string]expr.Constant
+}
 
 var errStoredSubquery = errcode.New(errcode.NotImplemented, "a subquery is not supported, because its result can change")
 
@@ -152,9 +155,11 @@ func (tableHost) Collect(context.Context, *Pipeline) (*column.Block, error) {
 	return nil, errStoredSubquery
 }
 
-func (tableHost) AddData(string, Data) {}
+func (h tableHost) AddData(name string, data Data) {
+	h.constants[name] = expr.Constant{Type: data.Fields[0].Type, Value: data.Block.Vectors[0]}
+}
 
-func (tableHost) GetExpressionOptions() expr.Options { return expr.Options{} }
+func (h tableHost) GetExpressionOptions() expr.Options { return expr.Options{Constants: h.constants} }
 
 // storedQueryReservation bounds the memory of planning outside a query.
 type storedQueryReservation struct{}
@@ -170,25 +175,19 @@ func (r storedQueryReservation) Resize(sizeBytes int) error { return r.Reserve(s
 
 func (storedQueryReservation) Release() {}
 
-// analyzeStoredQuery plans query over table. It refuses an expression whose value does not depend on the rows alone.
-func analyzeStoredQuery(table *schema.Table, query *sql.Select) (*analyzer, relation, error) {
-	options := Options{Settings: settings.Default(), isStored: true}
+func newStoredQueryAnalyzer(table *schema.Table) *analyzer {
+	options := Options{Settings: settings.Default()}
 	options.Settings.UseProjections = false
-	a := newAnalyzer(context.Background(), tableHost{table}, options, storedQueryReservation{})
-	result, err := a.analyzeUnion(query, &withScope{settings: options.Settings})
-	if err != nil {
-		return nil, relation{}, err
+	return newAnalyzer(context.Background(), tableHost{table, map[string]expr.Constant{}}, options, storedQueryReservation{})
+}
+
+// requireDeterministic refuses an expression whose value does not depend on the rows alone.
+func (a *analyzer) requireDeterministic(e sql.Expression) error {
+	program, err := a.compileExpressions([]sql.Expression{e})
+	if err == nil && (!program.IsDeterministic() || findCalls(func(call *sql.Function) bool { return strings.EqualFold(call.Name, "revision") }, e) != nil) {
+		return errcode.New(errcode.BadArguments, "the expression %s must be deterministic", sql.FormatExpression(e))
 	}
-	for _, e := range listExpressions(a.optimizePipeline(result.pipeline).Steps) {
-		program, err := a.compileExpressions([]sql.Expression{e})
-		if err != nil {
-			return nil, relation{}, err
-		}
-		if !program.IsDeterministic() || findCalls(func(call *sql.Function) bool { return strings.EqualFold(call.Name, "revision") }, e) != nil {
-			return nil, relation{}, errcode.New(errcode.BadArguments, "the expression %s is not deterministic", sql.FormatExpression(e))
-		}
-	}
-	return a, result, nil
+	return err
 }
 
 func parseSelect(text string) (*sql.Select, error) {
@@ -211,9 +210,16 @@ func compileProjection(table *schema.Table, definition schema.Projection) (*Proj
 		return nil, err
 	}
 	query.From = &sql.TableSource{Table: sql.TableName{Database: table.Database, Name: table.Name}}
-	a, result, err := analyzeStoredQuery(table, query)
+	a := newStoredQueryAnalyzer(table)
+	a.options.ReadsInsertedRows = true
+	result, err := a.analyzeUnion(query, &withScope{settings: a.options.Settings})
 	if err != nil {
 		return nil, err
+	}
+	for _, e := range listExpressions(a.optimizePipeline(result.pipeline).Steps) {
+		if err := a.requireDeterministic(e); err != nil {
+			return nil, err
+		}
 	}
 	return a.newProjection(definition.Name, result.pipeline)
 }
@@ -246,7 +252,7 @@ func (a *analyzer) newProjection(name string, pipeline *Pipeline) (*Projection, 
 	for index, t := range types {
 		p.StateTable.Columns = append(p.StateTable.Columns, schema.Column{ID: schema.ColumnID(index + 1), Name: strconv.Itoa(index + 1), Type: t})
 	}
-	description := fmt.Sprintf("%d %d %q %q %q %q %q", projectionFormatVersion, schema.CurrentFunctionVersion, p.Source.Table.UUID,
+	description := fmt.Sprintf("%d %d %q %v %q %q %q %q", projectionFormatVersion, schema.CurrentFunctionVersion, p.Source.Table.UUID, p.Source.Inserts,
 		formatExpressions(inlined.conditions), formatExpressions(inlined.keys), inlined.calls, types)
 	p.ID = fmt.Sprintf("%x", xxh3.HashString128(description).Bytes())
 	p.StateTable.UUID, p.StateTable.NextColumnID = p.ID, schema.ColumnID(len(types)+1)
@@ -265,9 +271,10 @@ type compiledTable struct {
 	projections []*Projection
 }
 
-// ListProjections returns the compiled projections of table. It omits one that this build cannot compile, which no result needs.
+// ListProjections returns the compiled projections of table, and one for each of its views that aggregates. No result needs
+// them, so it omits those that cannot be compiled.
 func ListProjections(table *schema.Table) []*Projection {
-	if len(table.Projections) == 0 {
+	if len(table.Projections) == 0 && !table.IsRollupSource() {
 		return nil
 	}
 	if cached, ok := compiledProjections.Load(table.UUID); ok && cached.(*compiledTable).table == table {
@@ -276,6 +283,14 @@ func ListProjections(table *schema.Table) []*Projection {
 	compiled := &compiledTable{table: table}
 	for _, definition := range table.Projections {
 		if p, err := compileProjection(table, definition); err == nil {
+			compiled.projections = append(compiled.projections, p)
+		}
+	}
+	for _, rollup := range table.Rollups {
+		if !table.IsRollupSource() {
+			break
+		}
+		if p, err := compileRollup(table, rollup); err == nil {
 			compiled.projections = append(compiled.projections, p)
 		}
 	}

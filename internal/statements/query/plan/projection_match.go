@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"errors"
+	"reflect"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -47,7 +48,7 @@ func (a *analyzer) chooseProjection(pipeline *Pipeline) {
 	var best *projectionMatcher
 	for _, p := range projections {
 		m := &projectionMatcher{analyzer: a, query: query, projection: p, keyTexts: formatExpressions(p.inlined.keys)}
-		if query != nil && m.matchAggregation(pipeline.Steps[query.stepIndex].Aggregate) && (best == nil || m.compareCost(best) < 0) {
+		if query != nil && reflect.DeepEqual(p.Source.Inserts, pipeline.Source.Inserts) && m.matchAggregation(pipeline.Steps[query.stepIndex].Aggregate) && (best == nil || m.compareCost(best) < 0) {
 			best = m
 		}
 	}

@@ -89,6 +89,9 @@ func (s *Store) buildCache(ctx context.Context, c *cache, isForced bool) (isPend
 		return false, err
 	}
 	defer snapshot.Release()
+	if inserts := c.projection.Source.Inserts; inserts != nil {
+		snapshot = SelectRange(snapshot, *inserts)
+	}
 	isPresent := map[string]bool{}
 	for _, partition := range snapshot.Partitions {
 		isPresent[partition.ID] = true

@@ -1,0 +1,141 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+)
+
+// This file drives the archives that schema.Rollup describes. Any node can run or repeat any step.
+
+// maximumArchiveAttempts bounds the archives of one statement and one source. Another statement or a replay can void one.
+const maximumArchiveAttempts = 5
+
+// executeWithArchives runs a statement of the catalog, after the archives that it needs.
+func (e *Engine) executeWithArchives(ctx context.Context, statement sql.Statement, database string) error {
+	wrapped, attemptCounts := &ddl.AfterArchives{Statement: statement, Versions: map[string]uint64{}}, map[string]int{}
+	for {
+		err := e.config.Catalog.Execute(ctx, wrapped, database)
+		needed, isNeeded := errors.AsType[*ddl.ArchiveNeededError](err)
+		if !isNeeded {
+			return err
+		}
+		source := needed.Source
+		if attemptCounts[source.UUID]++; attemptCounts[source.UUID] > maximumArchiveAttempts {
+			return errcode.New(errcode.TableIsReadOnly, "the statement was not executed: %w, and other statements keep changing that table", err)
+		}
+		if _, hasRun := wrapped.Versions[source.UUID]; !hasRun {
+			wrapped.Versions[source.UUID] = source.Version
+		}
+		if archiveError := e.archiveViews(ctx, source.UUID, needed.SealedPartitionIDs); archiveError != nil {
+			e.releaseSeal(ctx, needed)
+			if errcode.Get(archiveError).HTTPStatus() == http.StatusBadRequest {
+				return fmt.Errorf("the statement was not executed: %v: %w", err, archiveError)
+			}
+			return errcode.New(errcode.TableIsReadOnly, "the statement was not executed: %v, which needs every replica: %v", err, archiveError)
+		}
+	}
+}
+
+// releaseSeal admits inserts again after a statement has failed. If that fails too, RunArchives does it later.
+func (e *Engine) releaseSeal(ctx context.Context, needed *ddl.ArchiveNeededError) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), archiveCheckInterval)
+	defer cancel()
+	if source, err := e.findDefinition(needed.Source.UUID); err == nil && source.Seal != nil && slices.Equal(source.Seal.PartitionIDs, needed.SealedPartitionIDs) {
+		_ = e.removeSeal(ctx, source)
+	}
+}
+
+func (e *Engine) findDefinition(uuid string) (*schema.Table, error) {
+	if table := e.config.Catalog.GetState().FindTableByUUID(uuid); table != nil {
+		return table.Definition, nil
+	}
+	return nil, errcode.New(errcode.UnknownTable, "the table with UUID %s does not exist", uuid)
+}
+
+// archiveViews makes the views of a source store their rows for all earlier inserts. With sealedIDs, it leaves those partitions sealed.
+func (e *Engine) archiveViews(ctx context.Context, sourceUUID string, sealedIDs []string) error {
+	if err := e.finishArchive(ctx, sourceUUID); err != nil {
+		return err
+	}
+	source, err := e.findDefinition(sourceUUID)
+	if err != nil || !source.IsRollupSource() {
+		return err
+	}
+	// A seal would refuse inserts for as long as a replica is down.
+	if err := e.maintainReplicas(ctx, e.listNodes(source, true), maintenanceRequest{Action: string(sql.SyncReplica), TableUUID: sourceUUID}); err != nil {
+		return err
+	}
+	if err := e.config.Catalog.Execute(ctx, &ddl.ArchiveStep{SourceUUID: sourceUUID, Action: ddl.BeginArchive, SealedPartitionIDs: sealedIDs}, ""); err != nil {
+		return err
+	}
+	return e.finishArchive(ctx, sourceUUID)
+}
+
+// finishArchive completes the pending archive of a source, if there is one.
+func (e *Engine) finishArchive(ctx context.Context, sourceUUID string) error {
+	source, err := e.findDefinition(sourceUUID)
+	if err != nil || source.GetPendingVersion() == 0 {
+		return err
+	}
+	version := source.GetPendingVersion()
+	request := maintenanceRequest{Action: prepareArchiveAction, TableUUID: sourceUUID, TableVersion: version}
+	err = e.maintainReplicas(ctx, e.listNodes(source, true), request)
+	if errcode.Is(err, errcode.MetadataMismatch) && source.Seal != nil {
+		if err = e.removeSeal(ctx, source); err == nil {
+			err = e.maintainReplicas(ctx, e.listNodes(source, true), request)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	request.Action = writeArchiveAction
+	var writers []topology.Node
+	for _, group := range listGroups(source) {
+		writers = append(writers, e.config.Topology.GetReplicas(group.shard)[int(version/2%topology.ReplicaCount)])
+	}
+	if err := e.maintainReplicas(ctx, writers, request); err != nil {
+		return err
+	}
+	return e.config.Catalog.Execute(ctx, &ddl.ArchiveStep{SourceUUID: sourceUUID, Action: ddl.FinishArchive, Version: version}, "")
+}
+
+func (e *Engine) removeSeal(ctx context.Context, source *schema.Table) error {
+	return e.config.Catalog.Execute(ctx, &ddl.ArchiveStep{SourceUUID: source.UUID, Action: ddl.RemoveSeal, Version: source.Seal.Version}, "")
+}
+
+// maintainReplicas sends request to nodes. It repeats a retryable failure a few times, which covers an election.
+func (e *Engine) maintainReplicas(ctx context.Context, nodes []topology.Node, request maintenanceRequest) error {
+	return runForEach(nodes, describeNode, func(node topology.Node) (err error) {
+		for range maximumArchiveAttempts {
+			_, err = maintainMethod.Call(ctx, e.config.PeerClient, node.Name, &request)
+			if !errcode.IsRetryable(err) || errcode.Is(err, errcode.MetadataMismatch) || !wait.Sleep(ctx, archiveRetryDelay) {
+				break
+			}
+		}
+		return err
+	})
+}
+
+// archiveRollups stores the rows of the views that read or write table.
+func (e *Engine) archiveRollups(ctx context.Context, table *schema.Table) error {
+	isArchived := map[string]bool{}
+	for _, rollup := range table.Rollups {
+		if !isArchived[rollup.SourceUUID] {
+			if err := e.archiveViews(ctx, rollup.SourceUUID, nil); err != nil {
+				return fmt.Errorf("the materialized views of %s must first store their rows, which needs every replica: %w", rollup.SourceName, err)
+			}
+		}
+		isArchived[rollup.SourceUUID] = true
+	}
+	return nil
+}

@@ -1,0 +1,152 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/identity"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/settings"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+	"lodestone.example/lodestone.git/internal/statements/ingest"
+	"lodestone.example/lodestone.git/internal/statements/query"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// The steps of an archive on a replica. Their TableVersion is the pending version of the source.
+const (
+	prepareArchiveAction = "PREPARE ARCHIVE"
+	writeArchiveAction   = "WRITE ARCHIVE"
+)
+
+// findNewInsertsMethod reports whether a shard has an insert from TableVersion on.
+var findNewInsertsMethod = peer.NewMethod[maintenanceRequest, bool]("engine.findNewInserts")
+
+func (e *Engine) handleFindNewInserts(ctx context.Context, request *maintenanceRequest) (*bool, error) {
+	isFound, err := e.findInsert(ctx, request.TableUUID, request.TableVersion, func(string, part.Insert) bool { return true })
+	return &isFound, err
+}
+
+// findInsert reports whether an insert of this node's shard with at least minimumVersion matches.
+func (e *Engine) findInsert(ctx context.Context, tableUUID string, minimumVersion uint64, matches func(partitionID string, insert part.Insert) bool) (bool, error) {
+	snapshot, err := e.config.Host.OpenSnapshot(ctx, tableUUID, part.ReadOptions{WaitForLeader: true, MinimumVersion: minimumVersion})
+	if err != nil {
+		return false, err
+	}
+	defer snapshot.Release()
+	for _, partition := range snapshot.Partitions {
+		if partition.GetLatestVersion() < minimumVersion {
+			continue
+		}
+		for _, file := range slices.Backward(partition.Files) {
+			flags, err := file.MapInserts(func(insert part.Insert) bool {
+				return insert.TableVersion >= minimumVersion && matches(partition.ID, insert)
+			})
+			if err != nil || slices.Contains(flags, true) {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// waitForArchiveState returns the catalog once this node's copy has the version of request.
+func (e *Engine) waitForArchiveState(ctx context.Context, request *maintenanceRequest) (*ddl.State, *schema.Table, error) {
+	state, err := e.config.Catalog.ConfirmAfterError(ctx, errors.New("the archive is pending"))
+	if err != nil {
+		return nil, nil, err
+	}
+	table := state.FindTableByUUID(request.TableUUID)
+	if table == nil || table.Definition.Version < request.TableVersion {
+		return nil, nil, errcode.New(errcode.UnknownTable, "the catalog lacks version %d of the source", request.TableVersion)
+	}
+	return state, table.Definition, nil
+}
+
+// prepareArchive returns once this replica holds every insert of the pending archive. It fails with MetadataMismatch if a replay, which
+// ignores seals, has added an insert that a drop would remove before its archive.
+func (e *Engine) prepareArchive(ctx context.Context, request *maintenanceRequest) error {
+	_, source, err := e.waitForArchiveState(ctx, request)
+	if err != nil {
+		return err
+	}
+	// The snapshot shows that the shard has logged the version, so the sync covers all earlier inserts.
+	if _, err := e.findInsert(ctx, source.UUID, request.TableVersion, func(string, part.Insert) bool { return true }); err != nil {
+		return err
+	}
+	if err := e.config.Host.Sync(ctx, source.UUID); err != nil || source.Seal == nil {
+		return err
+	}
+	isFound, err := e.findInsert(ctx, source.UUID, source.Seal.Version, func(partitionID string, _ part.Insert) bool { return source.Seal.Contains(partitionID) })
+	if isFound {
+		return errcode.New(errcode.MetadataMismatch, "salvage has added rows to a sealed partition")
+	}
+	return err
+}
+
+// writeArchive stores the rows of the pending archive for this node's shard.
+func (e *Engine) writeArchive(ctx context.Context, request *maintenanceRequest) error {
+	state, source, err := e.waitForArchiveState(ctx, request)
+	if err != nil {
+		return err
+	}
+	for _, rollup := range source.Rollups {
+		if rollup.PendingVersion != request.TableVersion {
+			continue
+		}
+		target := state.FindTableByUUID(rollup.TargetUUID).Definition
+		err := e.writeArchiveSlice(ctx, target, plan.ArchiveRead{Rollup: rollup}, 0)
+		if errors.Is(err, ingest.ErrTooManyPartitions) {
+			err = nil
+			for index := 0; index < schema.MaximumArchiveSlices-1 && err == nil; index++ {
+				err = e.writeArchiveSlice(ctx, target, plan.ArchiveRead{Rollup: rollup, SliceIndex: index, SliceCount: schema.MaximumArchiveSlices - 1}, index+1)
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("store the rows of a view in %s: %w", ddl.GetName(target), err)
+		}
+	}
+	return nil
+}
+
+func (e *Engine) writeArchiveSlice(ctx context.Context, target *schema.Table, read plan.ArchiveRead, tokenNumber int) error {
+	token := read.Rollup.GetArchiveToken(e.node.Shard, tokenNumber)
+	err := e.insertArchive(ctx, target, read, token)
+	if err == nil || errors.Is(err, ingest.ErrTooManyPartitions) {
+		return err
+	}
+	// An earlier attempt can have saved the same rows with other bytes, such as sums of floats in another order.
+	blockID := identity.MakeTokenID(token)
+	if isSaved, _ := e.findInsert(ctx, target.UUID, 0, func(_ string, insert part.Insert) bool { return insert.BlockID == blockID }); isSaved {
+		return nil
+	}
+	return err
+}
+
+func (e *Engine) insertArchive(ctx context.Context, target *schema.Table, read plan.ArchiveRead, token string) error {
+	insert, err := e.config.Ingest.Begin(ctx, target, ingest.Options{
+		Token: token, ShardID: e.node.Shard, IsUnordered: true, Deduplicate: true,
+		// After the archive has finished, a drop can make the target forget the token. So this attempt ends with its version.
+		ResolveAgain: func(context.Context, error) (*schema.Table, error) { return target, nil },
+	})
+	if err != nil {
+		return err
+	}
+	defer insert.Abort()
+	request := query.Request{Settings: settings.Default(), Archive: &read, QueryID: token, Select: &sql.Select{From: &sql.TableSource{Table: ddl.GetName(target)}}}
+	for _, field := range insert.Fields() {
+		request.Select.Columns = append(request.Select.Columns, sql.NewIdentifier(field.Name))
+	}
+	request.Settings.ReadScope, request.Settings.SelectSequentialConsistency = settings.ReadScopeReplica, true
+	if _, err := e.executor.Run(ctx, request, &insertWriter{insert: insert}); err != nil {
+		return err
+	}
+	_, err = insert.Commit(ctx)
+	return err
+}

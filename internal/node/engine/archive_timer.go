@@ -1,0 +1,117 @@
+package engine
+
+import (
+	"context"
+	"maps"
+	"sync/atomic"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+)
+
+const (
+	// archiveInterval bounds the inserts from which a read derives rows. Each archive adds two small entries to the catalog.
+	archiveInterval = 30 * time.Minute
+	// expiryArchiveInterval replaces it while the TTL waits for an archive.
+	expiryArchiveInterval = 5 * time.Minute
+	// abandonedArchiveAge is the time after which a pending archive or a seal is taken to have lost its statement.
+	abandonedArchiveAge  = 20 * time.Second
+	archiveCheckInterval = 2 * time.Second
+	archiveRetryDelay    = 500 * time.Millisecond
+	archiveTimeout       = time.Hour
+)
+
+// archiveClock has the times at which this node saw the archives of one source advance.
+type archiveClock struct {
+	pendingVersion, sealVersion uint64
+	// stepTime is that of the last change of those versions, or of the last attempt to finish them.
+	stepTime time.Time
+	// archiveTime is that of the last archive or check. expiryTime is zero until this node has seen an archive.
+	archiveTime, expiryTime time.Time
+}
+
+// RunArchives starts the archives that no statement asks for, until ctx ends. delayedExpiries delivers the UUIDs of the tables whose TTL
+// waits for one. An archive needs every node, so the first one suffices for all others.
+func (e *Engine) RunArchives(ctx context.Context, delayedExpiries <-chan string) {
+	clocks, isFirstNode := map[string]*archiveClock{}, e.config.Topology.ListNodes()[0] == e.node
+	ticker := time.NewTicker(archiveCheckInterval)
+	defer ticker.Stop()
+	for {
+		var delayedUUID string
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		case delayedUUID = <-delayedExpiries:
+		}
+		state := e.config.Catalog.GetState()
+		maps.DeleteFunc(clocks, func(uuid string, _ *archiveClock) bool { return state.FindTableByUUID(uuid) == nil })
+		for _, source := range state.ListStoredTables() {
+			if !source.IsRollupSource() {
+				continue
+			}
+			if clocks[source.UUID] == nil {
+				clocks[source.UUID] = &archiveClock{archiveTime: time.Now()}
+			}
+			if err := e.runDueArchive(ctx, source, clocks[source.UUID], isFirstNode, source.UUID == delayedUUID); err != nil && ctx.Err() == nil {
+				e.config.Logger.Warn("the materialized views cannot store their rows yet, so the TTL keeps the newer inserts",
+					"table", ddl.GetName(source).String(), "error", err)
+			}
+		}
+	}
+}
+
+func (e *Engine) runDueArchive(ctx context.Context, source *schema.Table, clock *archiveClock, isFirstNode, isExpiryDelayed bool) error {
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	now, pendingVersion, sealVersion := time.Now(), source.GetPendingVersion(), uint64(0)
+	if source.Seal != nil {
+		sealVersion = source.Seal.Version
+	}
+	if pendingVersion != clock.pendingVersion || sealVersion != clock.sealVersion {
+		clock.pendingVersion, clock.sealVersion, clock.stepTime, clock.archiveTime = pendingVersion, sealVersion, now, now
+		if sealVersion == 0 && pendingVersion != 0 {
+			clock.expiryTime = now
+		}
+	}
+	isAbandoned := now.Sub(clock.stepTime) > abandonedArchiveAge
+	switch {
+	case isAbandoned && (sealVersion != 0 && e.node.Shard == 1 || pendingVersion != 0 && isFirstNode):
+		err := e.finishArchive(ctx, source.UUID)
+		if clock.stepTime = time.Now(); sealVersion != 0 && (pendingVersion == 0 || err != nil) {
+			return e.removeSeal(ctx, source)
+		}
+		return err
+	case pendingVersion != 0 || sealVersion != 0:
+	case isExpiryDelayed && now.Sub(clock.expiryTime) > expiryArchiveInterval:
+		err := e.archiveViews(ctx, source.UUID, nil)
+		if err == nil {
+			clock.expiryTime = now
+		}
+		return err
+	case isFirstNode && now.Sub(clock.archiveTime) > archiveInterval:
+		clock.archiveTime = now
+		if hasInserts, err := e.hasUnarchivedInserts(ctx, source); err != nil || !hasInserts {
+			return err
+		}
+		return e.archiveViews(ctx, source.UUID, nil)
+	}
+	return nil
+}
+
+func (e *Engine) hasUnarchivedInserts(ctx context.Context, source *schema.Table) (bool, error) {
+	request := maintenanceRequest{Action: "ARCHIVE", TableUUID: source.UUID, TableVersion: source.Version}
+	for _, rollup := range source.Rollups {
+		request.TableVersion = min(request.TableVersion, rollup.ArchivedVersion)
+	}
+	var hasInserts atomic.Bool
+	err := runForEach(listGroups(source), tableShard.String, func(group tableShard) error {
+		isFound, err := callAnyReplica(ctx, e, group.shard, findNewInsertsMethod, request)
+		if err == nil && *isFound {
+			hasInserts.Store(true)
+		}
+		return err
+	})
+	return hasInserts.Load(), err
+}

@@ -1,0 +1,159 @@
+package ddl
+
+import (
+	"maps"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/sql"
+)
+
+// This file has the catalog's steps of an archive, which schema.Rollup describes, and the statements that must wait for one.
+
+// ArchiveAction is a step of the archive of all views of one source.
+type ArchiveAction string
+
+// The archive actions.
+const (
+	BeginArchive  ArchiveAction = "begin"
+	FinishArchive ArchiveAction = "finish"
+	RemoveSeal    ArchiveAction = "unseal"
+)
+
+// ArchiveStep is both a statement and its change, which is small because the catalog keeps it. Its plan is empty if it is not due.
+type ArchiveStep struct {
+	sql.Options `json:"-"`
+	SourceUUID  string        `json:"source_uuid"`
+	Action      ArchiveAction `json:"action"`
+	// Version is the pending one for FinishArchive, and that of the seal for RemoveSeal.
+	Version uint64 `json:"version,omitempty"`
+	// SealedPartitionIDs, if not nil, makes BeginArchive replace the seal.
+	SealedPartitionIDs []string `json:"sealed_partition_ids,omitempty"`
+}
+
+// AfterArchives is a statement for which archives have run.
+type AfterArchives struct {
+	sql.Statement
+	// Versions has, by the UUID of a source, one of its versions from the time of the statement.
+	Versions map[string]uint64
+}
+
+// ArchiveNeededError refuses a statement that would lose or keep rows of views that are not archived.
+type ArchiveNeededError struct {
+	Source             *schema.Table
+	SealedPartitionIDs []string
+}
+
+func (e *ArchiveNeededError) Error() string {
+	return "the materialized views of " + GetName(e.Source).String() + " must first store their rows"
+}
+
+func (p *planner) planArchiveStep(step *ArchiveStep) error {
+	table := p.state.FindTableByUUID(step.SourceUUID)
+	if table == nil {
+		return errcode.New(errcode.UnknownTable, "the source of the views has been dropped")
+	}
+	source := table.Definition
+	for _, uuid := range listRollupTables(source) {
+		p.awaitTable(p.state.FindTableByUUID(uuid))
+	}
+	isDue := map[ArchiveAction]bool{
+		BeginArchive: source.IsRollupSource() && source.GetPendingVersion() == 0, FinishArchive: source.GetPendingVersion() == step.Version,
+		RemoveSeal: source.Seal != nil && source.Seal.Version == step.Version,
+	}
+	if isDue[step.Action] {
+		p.change.Archive = step
+		p.describeEffect("(%s the archive of the views of %s)", step.Action, GetName(source))
+	}
+	return nil
+}
+
+// listRollupTables returns the UUIDs of source and of its targets.
+func listRollupTables(source *schema.Table) []string {
+	uuids := []string{source.UUID}
+	for _, rollup := range source.Rollups {
+		if !slices.Contains(uuids, rollup.TargetUUID) {
+			uuids = append(uuids, rollup.TargetUUID)
+		}
+	}
+	return uuids
+}
+
+func (s *State) applyArchiveStep(step *ArchiveStep) {
+	source := s.tablesByUUID[step.SourceUUID]
+	sourceVersion := source.getLastUsedVersion() + 1
+	for _, uuid := range listRollupTables(source.Definition) {
+		s.updateTable(uuid, func(table *Table) {
+			definition := table.Definition
+			definition.Version, definition.Rollups = table.getLastUsedVersion()+1, slices.Clone(definition.Rollups)
+			for index := range definition.Rollups {
+				switch rollup := &definition.Rollups[index]; {
+				case rollup.SourceUUID != step.SourceUUID:
+				case step.Action == BeginArchive:
+					rollup.PendingVersion = sourceVersion
+				case step.Action == FinishArchive && rollup.PendingVersion != 0:
+					rollup.ArchivedVersion, rollup.PendingVersion, definition.RollupVersion = rollup.PendingVersion, 0, definition.Version
+				}
+			}
+			if uuid == step.SourceUUID && step.SealedPartitionIDs != nil {
+				definition.Seal = &schema.Seal{Version: sourceVersion, PartitionIDs: step.SealedPartitionIDs}
+			} else if uuid == step.SourceUUID && step.Action == RemoveSeal {
+				definition.Seal = nil
+			}
+		})
+	}
+}
+
+// requireArchives returns an *ArchiveNeededError unless the views that the planned change affects have stored their rows.
+func (p *planner) requireArchives() error {
+	for _, uuid := range slices.Sorted(maps.Keys(p.change.Operations)) {
+		table := p.state.FindTableByUUID(uuid).Definition
+		var removedIDs []string
+		for _, operation := range p.change.Operations[uuid] {
+			if operation.Kind == manifest.DropPartition || operation.Kind == manifest.DetachPartition {
+				removedIDs = append(removedIDs, operation.Partition)
+			}
+		}
+		switch {
+		case removedIDs == nil:
+		case table.IsRollupTarget():
+			p.flushedRollups = append(p.flushedRollups, table.Rollups...)
+		case table.IsRollupSource():
+			if err := p.consumeSeal(table, removedIDs); err != nil {
+				return err
+			}
+		}
+	}
+	for _, rollup := range p.flushedRollups {
+		if version, hasRun := p.archivedVersions[rollup.SourceUUID]; !hasRun || rollup.ArchivedVersion <= version {
+			return &ArchiveNeededError{Source: p.state.FindTableByUUID(rollup.SourceUUID).Definition}
+		}
+	}
+	return nil
+}
+
+// consumeSeal removes the seal of source, if it proves that all inserts of the partitions are archived.
+func (p *planner) consumeSeal(source *schema.Table, partitionIDs []string) error {
+	version, hasRun := p.archivedVersions[source.UUID]
+	isOpen := func(id string) bool { return !source.Seal.Contains(id) }
+	if !hasRun || slices.ContainsFunc(partitionIDs, isOpen) || source.Seal.Version <= version || !source.IsArchived(source.Seal.Version-1) {
+		return &ArchiveNeededError{Source: source, SealedPartitionIDs: partitionIDs}
+	}
+	p.changeDefinition(source.UUID).Seal = nil
+	return nil
+}
+
+// changeDefinition returns the definition of a stored table in the planned change, and adds that if it is absent.
+func (p *planner) changeDefinition(uuid string) *schema.Table {
+	if index := slices.IndexFunc(p.change.Tables, func(table *Table) bool { return table.Definition.UUID == uuid }); index >= 0 {
+		return p.change.Tables[index].Definition
+	}
+	table := p.editTable(uuid)
+	if operations := p.change.Operations[uuid]; operations != nil {
+		table.Definition.Version = operations[len(operations)-1].Version
+	}
+	p.putTable(table)
+	return table.Definition
+}

@@ -1,0 +1,189 @@
+package plan
+
+import (
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/settings"
+)
+
+// ArchiveRead makes a read of a view's target return the rows that the pending archive of that view has to store.
+type ArchiveRead struct {
+	Rollup schema.Rollup
+	// With a SliceCount above 1, a hash of the target's partition key selects the rows.
+	SliceIndex, SliceCount int
+}
+
+// derivation is the view whose query is being analyzed.
+type derivation struct {
+	rollup  schema.Rollup
+	inserts schema.InsertRange
+	scope   Scope
+}
+
+// addRollups makes pipeline, which reads target and has no steps, also return the rows that its views have not stored yet.
+func (b *binder) addRollups(pipeline *Pipeline, target *schema.Table) error {
+	if !target.IsRollupTarget() {
+		return nil
+	}
+	stored := &Pipeline{Source: pipeline.Source}
+	stored.Source.Columns = slices.Clone(stored.Source.Columns)
+	for index, c := range stored.Source.Columns {
+		stored.Source.Columns[index].Name = b.newName(c.TableName, c.Type)
+		stored.Output = append(stored.Output, stored.Source.Columns[index].Name)
+	}
+	pipeline.Source = Source{Union: []*Pipeline{stored}, Columns: pipeline.Source.Columns, isTargetOfViews: true}
+	if archive := b.options.Archive; archive != nil {
+		branch, err := b.deriveRows(derivation{archive.Rollup, archive.Rollup.GetPendingRange(), stored.Source.Scope}, target, b.with.settings)
+		if pipeline.Source.Union[0] = branch; err != nil || archive.SliceCount <= 1 {
+			return err
+		}
+		return b.selectSlice(branch, target, archive)
+	}
+	for _, rollup := range target.Rollups {
+		branch, err := b.deriveRows(derivation{rollup, rollup.GetDerivedRange(), stored.Source.Scope}, target, b.with.settings)
+		if err != nil {
+			return err
+		}
+		pipeline.Source.Union = append(pipeline.Source.Union, branch)
+	}
+	return nil
+}
+
+func (a *analyzer) selectSlice(branch *Pipeline, target *schema.Table, archive *ArchiveRead) error {
+	var columns []scopeColumn
+	for index, stored := range listVisibleColumns(target) {
+		columns = append(columns, scopeColumn{table: &scopeTable{}, name: stored.Name, column: branch.Output[index]})
+	}
+	key := sql.NewCall("tuple")
+	for _, text := range target.PartitionBy {
+		element, err := a.bindStoredExpression(text, columns)
+		if err != nil {
+			return err
+		}
+		key.Arguments = append(key.Arguments, element)
+	}
+	slice := sql.NewCall("modulo", sql.NewCall("cityHash64", sql.NewCall("toString", key)), &sql.Literal{Value: uint64(archive.SliceCount)})
+	branch.addStep(Step{Filter: &Expression{sql.NewCall("equals", slice, &sql.Literal{Value: uint64(archive.SliceIndex)})}})
+	return nil
+}
+
+func listVisibleColumns(table *schema.Table) []schema.Column {
+	return slices.DeleteFunc(slices.Clone(table.Columns), func(c schema.Column) bool { return c.Hidden })
+}
+
+// deriveRows returns the rows of a view with the visible columns of target.
+func (a *analyzer) deriveRows(d derivation, target *schema.Table, outer settings.Settings) (*Pipeline, error) {
+	result, err := a.analyzeView(d, outer)
+	if err != nil {
+		return nil, err
+	}
+	return result.pipeline, a.completeRows(result, target)
+}
+
+func (a *analyzer) analyzeView(d derivation, outer settings.Settings) (relation, error) {
+	query, err := parseSelect(d.rollup.Query)
+	if err != nil {
+		return relation{}, err
+	}
+	if query.Limit == nil && query.LimitBy == nil && query.Offset == nil { // The target has its own order.
+		query.OrderBy, query.OrderByAll = nil, false
+	}
+	scope := &withScope{settings: settings.Default()}
+	scope.settings.ReadScope = outer.ReadScope
+	a.derivation = &d
+	defer func() { a.derivation = nil }()
+	result, err := a.analyzeUnion(query, scope)
+	if err != nil {
+		return relation{}, err
+	}
+	steps := result.pipeline.Steps
+	if index := slices.IndexFunc(steps, func(step Step) bool { return step.Aggregate != nil }); index >= 0 {
+		step := steps[index].Aggregate
+		if step.IsPerShard = true; step.Keys == nil { // With a key, no rows give no group.
+			step.Keys = []string{a.newName("", column.UInt8)}
+			constant := NamedExpression{Name: step.Keys[0], Expression: Expression{&sql.Literal{Value: uint64(0)}}}
+			result.pipeline.Steps = slices.Insert(steps, index, Step{Compute: []NamedExpression{constant}})
+		}
+	}
+	return result, nil
+}
+
+// analyzeViewSource is analyzeTable for the table that the query of a view reads.
+func (b *binder) analyzeViewSource(table *scopeTable) (*Pipeline, []scopeColumn, error) {
+	d := b.derivation
+	name := sql.TableName{Database: d.rollup.SourceDatabase, Name: d.rollup.SourceName}
+	stored, err := b.host.ResolveTable(b.ctx, name)
+	if err != nil {
+		return nil, nil, err
+	}
+	// The shards check the version of each table, which is sound only if both definitions have the same boundary.
+	hasSameBoundary := func(r schema.Rollup) bool {
+		return r.ViewUUID == d.rollup.ViewUUID && r.ArchivedVersion == d.rollup.ArchivedVersion
+	}
+	if !slices.ContainsFunc(stored.Rollups, hasSameBoundary) {
+		return nil, nil, errcode.New(errcode.MetadataMismatch, "a materialized view of %s has changed while the query was planned; retry the query", name)
+	}
+	planned := &Table{UUID: stored.UUID, Name: name, Version: stored.Version, ShardCount: stored.ShardCount, definition: stored}
+	return b.newSource(Source{Table: planned, Scope: d.scope, Inserts: &d.inserts}, table, stored.Columns)
+}
+
+// completeRows sets the Output of the view's pipeline to the visible columns of target, with their types and defaults.
+func (a *analyzer) completeRows(view relation, target *schema.Table) error {
+	pipeline, table := view.pipeline, &scopeTable{}
+	columns := []scopeColumn{{table: table}}
+	// A default can read another, so a column that cannot be computed yet is tried again.
+	for remaining := listVisibleColumns(target); len(remaining) > 0; {
+		var later []schema.Column
+		var lastError error
+		for _, stored := range remaining {
+			value, err := a.findColumnValue(view, stored, columns)
+			if err != nil {
+				later, lastError = append(later, stored), err
+				continue
+			}
+			name, isColumn := a.getColumnName(value)
+			if !isColumn || !a.types[name].Equal(stored.Type) {
+				names, err := a.addColumns(pipeline, newCast(value, stored.Type))
+				if err != nil {
+					return err
+				}
+				name, a.types[names[0]] = names[0], stored.Type // CAST keeps a time zone.
+			}
+			columns = append(columns, scopeColumn{table: table, name: stored.Name, column: name})
+		}
+		if len(later) == len(remaining) {
+			return lastError
+		}
+		remaining = later
+	}
+	pipeline.Output = column.MapSlice(listVisibleColumns(target), func(stored schema.Column) string {
+		return columns[slices.IndexFunc(columns, func(c scopeColumn) bool { return c.name == stored.Name })].column
+	})
+	return nil
+}
+
+func (a *analyzer) findColumnValue(view relation, stored schema.Column, completed []scopeColumn) (sql.Expression, error) {
+	if index := slices.Index(view.names, stored.Name); index >= 0 {
+		return sql.NewIdentifier(view.pipeline.Output[index]), nil
+	}
+	if stored.Expression != "" {
+		return a.bindStoredExpression(stored.Expression, completed)
+	}
+	value := column.NewVector(stored.Type)
+	column.AppendDefaults(value, stored.Type, 1)
+	return a.addConstant("default", stored.Type, value), nil
+}
+
+// compileRollup returns the projection that caches the aggregation of a view of source, or an error if it has none.
+func compileRollup(source *schema.Table, rollup schema.Rollup) (*Projection, error) {
+	a := newStoredQueryAnalyzer(source)
+	result, err := a.analyzeView(derivation{rollup: rollup, inserts: rollup.GetDerivedRange()}, settings.Default())
+	if err != nil {
+		return nil, err
+	}
+	return a.newProjection(".view."+rollup.ViewUUID, a.optimizePipeline(result.pipeline))
+}

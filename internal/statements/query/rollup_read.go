@@ -1,0 +1,38 @@
+package query
+
+import (
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/identity"
+	"lodestone.example/lodestone.git/internal/statements/query/projection"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// applyRollups returns the rows of snapshot that count on its side of the boundary between stored and derived rows. See schema.Rollup.
+func (r *fragmentRun) applyRollups(snapshot *part.Snapshot) (*part.Snapshot, error) {
+	source, table := r.fragment.Source, snapshot.Table
+	if source.Inserts == nil && table.IsRollupSource() {
+		return snapshot, nil
+	}
+	if source.Table.Version < table.RollupVersion {
+		return nil, errcode.New(errcode.MetadataMismatch, "the query was planned at version %d of table %s, and its materialized views changed at version %d; "+
+			"retry the query", source.Table.Version, source.Table.Name, table.RollupVersion)
+	}
+	if source.Inserts != nil {
+		return projection.SelectRange(snapshot, *source.Inserts), nil
+	}
+	if table.GetPendingVersion() == 0 {
+		return snapshot, nil
+	}
+	isPending := map[schema.BlockID]bool{}
+	for _, rollup := range table.Rollups {
+		for slice := range schema.MaximumArchiveSlices {
+			isPending[identity.MakeTokenID(rollup.GetArchiveToken(r.executor.node.Shard, slice))] = true
+		}
+	}
+	result := *snapshot
+	result.RestrictInserts(func(file *part.File) ([]bool, error) {
+		return file.MapInserts(func(insert part.Insert) bool { return !isPending[insert.BlockID] })
+	})
+	return &result, nil
+}

@@ -1,0 +1,21 @@
+package differential
+
+import (
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+)
+
+// TestRollupStatements compares the results of testdata/rollups.sql on three shards, through a different node each time.
+func TestRollupStatements(t *testing.T) {
+	engine, cluster := startReference(t), clustertest.Start(t, localcluster.Options{Shards: 3})
+	for index, statement := range readStatements(t, "rollups.sql") {
+		expected, expectedErr := engine.Execute(statement, resultFormat)
+		actual, err := cluster.Nodes[index%len(cluster.Nodes)].ExecuteWithRetries(t, client.Request{Query: statement, Format: resultFormat})
+		if difference := describeDifference(string(actual.Body), string(expected.Output), floatTolerance); err != nil || expectedErr != nil || difference != "" {
+			t.Errorf("%s\n\t%s, error %v, and %v in ClickHouse", statement, difference, err, expectedErr)
+		}
+	}
+}

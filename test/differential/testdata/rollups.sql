@@ -1,0 +1,119 @@
+-- Each statement runs in Lodestone and in ClickHouse, and must have the same result. None depends on when merges run.
+
+-- rollups
+-- Dashboards read per-minute sums. Late events and a retried batch must leave them equal to the raw table.
+DROP DATABASE IF EXISTS rollups;
+CREATE DATABASE rollups;
+CREATE TABLE rollups.events (event_time DateTime('UTC'), campaign_id UInt32, event_type LowCardinality(String), cost_micros Int64)
+ENGINE = MergeTree PARTITION BY toYYYYMMDD(event_time) ORDER BY (campaign_id, event_time)
+SETTINGS non_replicated_deduplication_window = 100;
+CREATE TABLE rollups.minutes (minute DateTime('UTC'), campaign_id UInt32, impressions UInt64, clicks UInt64, spend_micros Int64)
+ENGINE = SummingMergeTree PARTITION BY toYYYYMM(minute) ORDER BY (campaign_id, minute)
+SETTINGS non_replicated_deduplication_window = 100;
+CREATE MATERIALIZED VIEW rollups.minutes_view TO rollups.minutes AS
+SELECT toStartOfMinute(event_time) AS minute, campaign_id, countIf(event_type = 'impression') AS impressions,
+    countIf(event_type = 'click') AS clicks, sum(cost_micros) AS spend_micros
+FROM rollups.events GROUP BY minute, campaign_id;
+INSERT INTO rollups.events SETTINGS insert_deduplication_token = 'offsets-0-2' VALUES
+    ('2027-03-01 10:00:05', 7, 'impression', 900), ('2027-03-01 10:00:40', 7, 'click', 0), ('2027-03-01 10:01:10', 8, 'impression', 400);
+INSERT INTO rollups.events SETTINGS insert_deduplication_token = 'offsets-0-2' VALUES
+    ('2027-03-01 10:00:05', 7, 'impression', 900), ('2027-03-01 10:00:40', 7, 'click', 0), ('2027-03-01 10:01:10', 8, 'impression', 400);
+INSERT INTO rollups.events SETTINGS insert_deduplication_token = 'offsets-3-3' VALUES ('2027-03-01 10:00:59', 7, 'impression', 100);
+SELECT campaign_id, minute, sum(impressions), sum(clicks), sum(spend_micros) FROM rollups.minutes GROUP BY ALL ORDER BY ALL;
+SELECT campaign_id, impressions, spend_micros FROM rollups.minutes FINAL ORDER BY campaign_id;
+-- A new measure is added without stopping the loaders.
+ALTER TABLE rollups.minutes ADD COLUMN paid_events UInt64;
+ALTER TABLE rollups.minutes_view MODIFY QUERY
+SELECT toStartOfMinute(event_time) AS minute, campaign_id, countIf(event_type = 'impression') AS impressions,
+    countIf(event_type = 'click') AS clicks, sum(cost_micros) AS spend_micros, countIf(cost_micros > 0) AS paid_events
+FROM rollups.events GROUP BY minute, campaign_id;
+INSERT INTO rollups.events VALUES ('2027-03-01 10:02:00', 8, 'impression', 50);
+SELECT sum(spend_micros), sum(paid_events) FROM rollups.minutes;
+DROP DATABASE rollups;
+
+-- reach
+-- Distinct users do not add up across days, so reach over any range needs stored states. They outlive the raw rows.
+DROP DATABASE IF EXISTS reach;
+CREATE DATABASE reach;
+CREATE TABLE reach.events (day Date, campaign_id UInt32, user_id UInt64, country String) ENGINE = MergeTree PARTITION BY day ORDER BY campaign_id;
+CREATE TABLE reach.days (day Date, campaign_id UInt32, impressions SimpleAggregateFunction(sum, UInt64), users AggregateFunction(uniq, UInt64))
+ENGINE = AggregatingMergeTree ORDER BY (campaign_id, day);
+CREATE MATERIALIZED VIEW reach.days_view TO reach.days AS
+SELECT day, campaign_id, count() AS impressions, uniqState(user_id) AS users FROM reach.events GROUP BY day, campaign_id;
+INSERT INTO reach.events SELECT '2027-03-01', 7, number % 60, if(number % 4 = 0, 'DE', 'US') FROM numbers(100);
+INSERT INTO reach.events SELECT '2027-03-02', 7, 40 + number, 'US' FROM numbers(50);
+SELECT frequency, count() FROM (SELECT campaign_id, user_id, count() AS frequency FROM reach.events GROUP BY campaign_id, user_id)
+GROUP BY frequency ORDER BY frequency;
+SELECT sumMap(map(country, 1)) FROM reach.events;
+ALTER TABLE reach.events DROP PARTITION '2027-03-01';
+SELECT day, sum(impressions), uniqMerge(users) FROM reach.days GROUP BY day ORDER BY day;
+SELECT sum(impressions), uniqMerge(users) FROM reach.days WHERE campaign_id = 7;
+DROP DATABASE reach;
+
+-- States and their combinators.
+CREATE TABLE facts (id UInt32, kind Enum8('a' = 1, 'b' = 2), label LowCardinality(String), amount Decimal(12, 2), score Nullable(Int32), time DateTime('UTC'),
+    tags Array(String), PROJECTION by_label (SELECT label, toStartOfHour(time), sum(amount), count(), uniqExact(id), argMax(kind, id) GROUP BY label, toStartOfHour(time)))
+ENGINE = MergeTree PARTITION BY toYYYYMM(time) ORDER BY id;
+CREATE TABLE states (label String, users AggregateFunction(uniqExact, UInt32), mean AggregateFunction(avg, Nullable(Int32)),
+    levels AggregateFunction(quantilesExact(0.25, 0.5), UInt32), last AggregateFunction(argMax, Enum8('a' = 1, 'b' = 2), UInt32),
+    rows AggregateFunction(count), total AggregateFunction(sumIf, Decimal(12, 2), UInt8), first SimpleAggregateFunction(min, DateTime('UTC')),
+    labels SimpleAggregateFunction(groupUniqArrayArray, Array(String)), kinds SimpleAggregateFunction(sumMap, Map(String, UInt64)))
+ENGINE = AggregatingMergeTree ORDER BY label;
+CREATE MATERIALIZED VIEW states_view TO states AS
+SELECT label, uniqExactState(id) AS users, avgState(score) AS mean, quantilesExactState(0.25, 0.5)(id) AS levels, argMaxState(kind, id) AS last,
+    countState() AS rows, sumIfState(amount, kind = 'a') AS total, min(time) AS first, groupUniqArrayArray(tags) AS labels,
+    sumMap(map(toString(kind), toUInt64(1))) AS kinds FROM facts GROUP BY label;
+CREATE MATERIALIZED VIEW hours ENGINE = SummingMergeTree PARTITION BY toYYYYMM(hour) ORDER BY (kind, hour) AS
+SELECT toStartOfHour(time) AS hour, kind, count() AS events, sum(amount) AS spend, sum(id) / 4 AS quarter, maxSimpleState(id) AS largest
+FROM facts WHERE id % 7 != 0 GROUP BY hour, kind ORDER BY hour;
+CREATE MATERIALIZED VIEW totals ENGINE = SummingMergeTree ORDER BY tuple() AS SELECT count() AS events FROM facts WHERE label = '1';
+CREATE TABLE tagged (tag String, id UInt64, note String DEFAULT concat(tag, '!'), unused Date) ENGINE = MergeTree ORDER BY tag;
+CREATE MATERIALIZED VIEW tagged_view TO tagged AS SELECT id, tag FROM facts ARRAY JOIN tags AS tag WHERE id < 20;
+SELECT * FROM totals;
+INSERT INTO facts SELECT number, 1 + number % 2, toString(number % 3), number / 2, nullIf(number % 10, 3), 1803859000 + number * 7, [toString(number % 4), 'x']
+FROM numbers(1000);
+ALTER TABLE facts DROP PARTITION 202702;
+INSERT INTO facts SELECT number, 1 + number % 2, toString(number % 5), number / 4, NULL, 1803858000 + number * 3, ['y'] FROM numbers(1000, 500);
+INSERT INTO facts VALUES (5000, 'a', '1', -3, -1, '2027-02-28 23:59:59', []);
+SELECT label, sum(amount), count(), uniqExact(id), argMax(kind, id) FROM facts WHERE time >= '2027-03-01 00:10:00' GROUP BY label ORDER BY label;
+SELECT label, uniqExactMerge(users), avgMerge(mean), quantilesExactMerge(0.25, 0.5)(levels), quantileExactMerge(0.9)(levels), argMaxMerge(last),
+    countMerge(rows), sumIfMerge(total), toString(min(first)), arraySort(groupUniqArrayArray(labels)), toString(sumMap(kinds))
+FROM states GROUP BY label ORDER BY label;
+SELECT label, toString(first), arraySort(labels), finalizeAggregation(users), finalizeAggregation(mean) FROM states FINAL ORDER BY label;
+SELECT uniqExactMerge(merged), countMerge(counted) FROM (SELECT uniqExactMergeState(users) AS merged, countMergeState(rows) AS counted FROM states GROUP BY label < '2');
+SELECT uniqExactMergeIf(users, label = '1'), avgMerge(mean) FROM states WHERE label IN ('1', '4');
+SELECT label, countMerge(rows) FROM states GROUP BY label WITH ROLLUP ORDER BY label;
+SELECT countMerge(rows), avgMerge(mean) FROM states WHERE label = 'absent';
+SELECT toTypeName(users), toTypeName(mean), toTypeName(levels), toTypeName(rows), toTypeName(total) FROM states LIMIT 1;
+SELECT toTypeName(uniqStateIf(label, id > 1)), toTypeName(uniqIfState(label, id > 1)), toTypeName(quantileState(0.9)(id)) FROM facts;
+SELECT name, type FROM system.columns WHERE database = currentDatabase() AND table IN ('states', 'hours') ORDER BY table, name;
+SELECT hour, kind, events, spend, quarter, toUInt32(largest + 0) FROM hours FINAL ORDER BY ALL;
+SELECT kind, sum(events), sumIf(spend, hour >= '2027-03-01 01:00:00'), max(largest) + 0, uniqExact(hour) FROM hours GROUP BY kind WITH TOTALS ORDER BY kind;
+SELECT count(), max(events) FROM hours FINAL WHERE events > 100;
+SELECT f.label, sum(h.events) FROM facts AS f JOIN hours AS h FINAL ON f.kind = h.kind WHERE f.id = 5000 GROUP BY f.label;
+SELECT sum(events) FROM totals FINAL;
+SELECT * FROM tagged ORDER BY ALL;
+SELECT sumMap([id % 3, 7], [1, toInt8(id % 2) * 2 - 1]), minMap(map(label, id)), maxMap([kind], [amount]) FROM facts WHERE id < 1000;
+-- A view keeps its rows, and its target loses only the earlier ones.
+TRUNCATE TABLE facts;
+ALTER TABLE tagged DROP PARTITION tuple();
+INSERT INTO facts VALUES (1, 'b', '1', 1, 1, '2027-03-05 00:00:00', ['z']);
+SELECT * FROM tagged ORDER BY ALL;
+DROP VIEW states_view;
+INSERT INTO facts VALUES (2, 'b', '1', 1, 1, '2027-03-05 00:00:00', []);
+SELECT countMerge(rows), (SELECT sum(events) FROM totals) + 0 FROM states;
+CREATE MATERIALIZED VIEW populated ENGINE = MergeTree ORDER BY id POPULATE AS SELECT id FROM facts;
+INSERT INTO facts (id) VALUES (3);
+SELECT id FROM populated ORDER BY id;
+
+-- The rules of SummingMergeTree.
+CREATE TABLE sums (day Date, key UInt32, a Int32, b Float64, c Nullable(UInt32), note String) ENGINE = SummingMergeTree PARTITION BY day ORDER BY key;
+INSERT INTO sums VALUES ('2027-03-01', 1, 5, 0.5, 1, 'x'), ('2027-03-01', 2, 5, 0, 0, 'y'), ('2027-03-01', 3, 1, 0, NULL, 'z'), ('2027-03-01', 5, 0, 0, 1, '');
+INSERT INTO sums VALUES ('2027-03-01', 1, 7, 0.25, 2, 'x'), ('2027-03-01', 2, -5, 0, 0, 'y'), ('2027-03-02', 3, 1, 0, NULL, 'z'), ('2027-03-01', 4, 0, 0, NULL, '');
+SELECT key, a, b, c, note FROM sums FINAL ORDER BY key;
+OPTIMIZE TABLE sums FINAL;
+SELECT * FROM sums ORDER BY day, key;
+CREATE TABLE listed (key UInt32, a UInt64, flag UInt8) ENGINE = SummingMergeTree((a)) ORDER BY key;
+INSERT INTO listed VALUES (1, 2, 1);
+INSERT INTO listed VALUES (1, 3, 1);
+SELECT * FROM listed FINAL;

@@ -1,0 +1,184 @@
+package rollups
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+const (
+	createEvents = "CREATE TABLE events (day Date, campaign UInt32, user UInt64) ENGINE = ReplicatedMergeTree PARTITION BY day ORDER BY campaign"
+	createDays   = "CREATE TABLE days (day Date, campaign UInt32, events UInt64, users AggregateFunction(uniqExact, UInt64)) " +
+		"ENGINE = ReplicatedSummingMergeTree('/tables/{shard}/days', '{replica}') PARTITION BY day ORDER BY (campaign, day)"
+	selectDays = "SELECT day, campaign, count() AS events, uniqExactState(user) AS users FROM events GROUP BY day, campaign"
+	createView = "CREATE MATERIALIZED VIEW days_view TO days AS " + selectDays
+	readTotals = "SELECT sum(events), uniqExactMerge(users) FROM days"
+)
+
+// buildInsert returns an insert of 10 new users into each of two days.
+func buildInsert(number int) string {
+	return fmt.Sprintf("INSERT INTO events SETTINGS insert_deduplication_token = '%d' "+
+		"SELECT toDate('2027-03-01') + number %% 2, number %% 3, number FROM numbers(%d, 20)", number, 20*number)
+}
+
+func formatTotals(insertCount int) string { return fmt.Sprintf("%d %[1]d", 20*insertCount) }
+
+func TestViewCountsEachInsertOnce(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{Shards: 2})
+	node := cluster.Nodes[0]
+	expectTotals := func(insertCount int) {
+		t.Helper()
+		for _, reader := range []*clustertest.Node{node, cluster.Nodes[4]} {
+			expectResult(t, reader, readTotals, formatTotals(insertCount))
+		}
+	}
+	runAll(t, node, createEvents, createDays, buildInsert(0), createView)
+	expectTotals(0)
+	runAll(t, node, "INSERT INTO days "+selectDays, buildInsert(0))
+	expectTotals(1)
+	// These have equal counts, and the merge joins them with the insert from before the view.
+	runAll(t, node, buildInsert(1), buildInsert(2), buildInsert(1), "OPTIMIZE TABLE events FINAL")
+	expectTotals(3)
+	require.Contains(t, runQuery(t, node, "EXPLAIN "+readTotals+" WHERE campaign = 1"), "Projection `.view.", "sum#partial", "(for each shard)")
+
+	t.Run("drops of the source beside inserts and reads", func(t *testing.T) {
+		var startedCount, savedCount atomic.Int64
+		startedCount.Store(3)
+		savedCount.Store(3)
+		var isStopped atomic.Bool
+		var clients sync.WaitGroup
+		for _, other := range cluster.Nodes[1:4] {
+			clients.Go(func() {
+				for !isStopped.Load() && !t.Failed() {
+					if _, err := other.ExecuteWithRetries(t, client.Request{Query: buildInsert(int(startedCount.Add(1) - 1))}); err != nil {
+						t.Error(err)
+					}
+					minimumRows := 20 * savedCount.Add(1)
+					result, err := other.ExecuteWithRetries(t, client.Request{Query: readTotals})
+					var eventCount, userCount int64
+					_, _ = fmt.Sscan(result.Text(), &eventCount, &userCount)
+					if err != nil || eventCount != userCount || eventCount%20 != 0 || eventCount < minimumRows {
+						t.Errorf("%d events of %d users, expected whole inserts and at least %d; error %v", eventCount, userCount, minimumRows, err)
+					}
+				}
+			})
+		}
+		for range 2 {
+			runAll(t, node, "ALTER TABLE events DROP PARTITION '2027-03-01'", "ALTER TABLE events DETACH PARTITION '2027-03-02'",
+				"ALTER TABLE events ATTACH PARTITION '2027-03-02'", "TRUNCATE TABLE events", "ALTER TABLE days_view MODIFY QUERY "+selectDays)
+		}
+		isStopped.Store(true)
+		clients.Wait()
+		expectTotals(int(savedCount.Load()))
+	})
+
+	runAll(t, node, "TRUNCATE TABLE days", buildInsert(100001))
+	expectTotals(1)
+
+	t.Run("a replica is down", func(t *testing.T) {
+		stopped := cluster.Nodes[5]
+		stopped.Kill()
+		_, err := node.Execute(t, client.Request{Query: "TRUNCATE TABLE events"})
+		require.Contains(t, fmt.Sprint(err), "was not executed", "needs every replica", stopped.Name)
+		runQuery(t, node, buildInsert(100002))
+		expectTotals(2)
+		require.NoError(t, stopped.Start(t.Context()))
+	})
+
+	t.Run("wipe", func(t *testing.T) {
+		_, err := cluster.WipeRegistry(t.Context(), "/")
+		require.NoError(t, err)
+		runAll(t, node, buildInsert(100003), buildInsert(100002), "TRUNCATE TABLE events", buildInsert(100004))
+		expectTotals(4)
+	})
+
+	t.Run("expiry", func(t *testing.T) {
+		runAll(t, node, "ALTER TABLE events MODIFY TTL day - INTERVAL 20 YEAR", buildInsert(100005))
+		node.WaitForResult(t, "SELECT count() FROM events", "0")
+		expectTotals(5)
+	})
+
+	runAll(t, node, buildInsert(100006), "DROP VIEW days_view", buildInsert(100007), "DROP TABLE events")
+	expectTotals(6)
+}
+
+// TestInterruptedArchiveCountsOnce lets an archive store the rows of its first view, and fail for the second.
+func TestInterruptedArchiveCountsOnce(t *testing.T) {
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	runAll(t, node, createEvents, createDays, createView,
+		"CREATE TABLE blocked (user UInt64) ENGINE = MergeTree PARTITION BY intDiv(1, user) ORDER BY user",
+		"CREATE MATERIALIZED VIEW blocked_view TO blocked AS SELECT user FROM events", buildInsert(0))
+	_, err := node.Execute(t, client.Request{Query: "TRUNCATE TABLE events"})
+	require.Contains(t, fmt.Sprint(err), "was not executed", "default.blocked", "ivision by zero")
+	expectResult(t, node, "SELECT count() > 0 FROM system.parts WHERE table = 'days'", "1")
+	runAll(t, node, buildInsert(1), "INSERT INTO days (campaign, day) VALUES (0, '2027-03-01')", "OPTIMIZE TABLE days FINAL")
+	expectResult(t, node, readTotals, formatTotals(2))
+	runAll(t, node, "DROP TABLE blocked_view, blocked", "TRUNCATE TABLE events")
+	expectResult(t, node, readTotals, formatTotals(2))
+}
+
+func TestArchiveOfManyPartitions(t *testing.T) {
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	runAll(t, node, createEvents, "CREATE MATERIALIZED VIEW users ENGINE = MergeTree PARTITION BY user ORDER BY tuple() AS SELECT user FROM events",
+		"INSERT INTO events (user) SELECT number FROM numbers(1001)", "TRUNCATE TABLE events")
+	expectResult(t, node, "SELECT count(), uniqExact(user) FROM users", "1001 1001")
+}
+
+func TestInexactStatementsAreRefused(t *testing.T) {
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	runAll(t, node, createEvents, createDays, createView, buildInsert(0),
+		"CREATE TABLE sums (campaign UInt32, wide UInt64, narrow UInt32, kind Enum8('a' = 1), ratio Float64) ENGINE = SummingMergeTree ORDER BY campaign",
+		"CREATE MATERIALIZED VIEW fallible TO sums AS SELECT campaign, sum(intDiv(100, user)) AS wide FROM events GROUP BY campaign",
+		"INSERT INTO sums (campaign, narrow) VALUES (9, 4000000000), (9, 4000000000)")
+	const create = "CREATE MATERIALIZED VIEW v TO sums AS SELECT "
+	expectErrors(t, node, map[string]string{
+		create + "uniq(user) AS wide FROM events":                                            "use uniqState",
+		create + "max(user) AS wide FROM events":                                             "SummingMergeTree applies sum",
+		create + "count() AS narrow FROM events":                                             "declare it as UInt64",
+		create + "sum(user) / count() AS ratio FROM events":                                  "store the aggregates",
+		create + "campaign FROM events GROUP BY campaign HAVING count() > 1":                 "the result of Filter would depend",
+		create + "campaign FROM events LIMIT 1":                                              "the result of Limit would depend",
+		create + "campaign FROM events WHERE day > today()":                                  "must be deterministic",
+		create + "toString(user) AS kind FROM events":                                        "could fail",
+		create + "campaign FROM days":                                                        "a chain",
+		"CREATE MATERIALIZED VIEW v TO events AS SELECT campaign FROM sums":                  "a chain",
+		"ALTER TABLE sums ADD COLUMN other UInt64 DEFAULT intDiv(1, campaign)":               "would break the materialized view",
+		"ALTER TABLE events DROP COLUMN user":                                                "would break the materialized view",
+		"ALTER TABLE events ATTACH BACKUP 'b'":                                               "would count the rows again",
+		"INSERT INTO events VALUES ('2027-03-01', 1, 0)":                                     "materialized view default.fallible: division by zero",
+		"SELECT narrow FROM sums":                                                            "8000000000",
+		"SELECT * FROM events FINAL":                                                         "FINAL needs",
+		"SELECT * FROM (SELECT 1) FINAL":                                                     "FINAL applies only",
+		"SELECT sumMerge(users) FROM days":                                                   "states of another function",
+		"INSERT INTO days (users) SELECT uniqState(user) FROM events":                        "cannot convert",
+		"INSERT INTO days (users) VALUES ('text')":                                           `row 1, column "users": the value is not a state`,
+		"SELECT uniqMerge(CAST(unhex('A50200') AS AggregateFunction(uniq, UInt8)))":          "state format version 2",
+		"CREATE TABLE t (k UInt8, v UInt8) ENGINE = SummingMergeTree ORDER BY k":             "overflows its type UInt8",
+		"CREATE TABLE t (k UInt8) ENGINE = SummingMergeTree(k) ORDER BY k":                   "cannot sum",
+		"CREATE TABLE t (k UInt8, v SimpleAggregateFunction(sum, UInt8)) ORDER BY k":         "needs the type UInt64",
+		"CREATE TABLE t (k UInt8, v Array(SimpleAggregateFunction(sum, UInt64))) ORDER BY k": "within another type",
+		"CREATE TABLE t (k UInt8, v AggregateFunction(absent, UInt8)) ORDER BY k":            "unknown or not supported",
+		"CREATE TABLE t (v AggregateFunction(uniq, UInt8)) ORDER BY v":                       "cannot be in ORDER BY",
+	})
+	expectResult(t, node, "SELECT sum(narrow), (SELECT count() FROM events) FROM sums", "8000000000 20")
+
+	t.Run("states survive an export", func(t *testing.T) {
+		runQuery(t, node, "CREATE TABLE copy AS days")
+		formats := []string{"Native", "RowBinaryWithNamesAndTypes", "TabSeparated", "Parquet", "Values"}
+		for _, format := range formats {
+			exported := node.MustExecute(t, client.Request{Query: "SELECT * FROM days", Format: format}).Body
+			if strings.Contains(string(exported), "AggregateFunction") {
+				t.Errorf("%s names the type of ClickHouse's states", format)
+			}
+			node.Insert(t, "copy", format, format, exported)
+		}
+		expectResult(t, node, "SELECT sum(events), uniqExactMerge(users) FROM copy", fmt.Sprint(20*len(formats), 20))
+	})
+}
