@@ -77,8 +77,9 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 	var lastSelections []shard.Selection
 	hasForward := slices.ContainsFunc(requests, func(request *commitRequest) bool { return request.isVersionExact() })
 	outcomes := s.config.Shards.Insert(ctx, shard.InsertRequest{
-		Table: requests[0].Table, Shard: requests[0].Shard, Blocks: blocks, IsVersionExact: hasForward, PartitionIDs: partitionIDs, IsThrottled: isThrottled,
-		IsBackfill: requests[0].lane.isBulk,
+		Table: requests[0].Table, Shard: requests[0].Shard, Blocks: blocks, PartitionIDs: partitionIDs, IsThrottled: isThrottled,
+		IsVersionExact: hasForward || requests[0].Table.Rollups != nil, // Views divide the inserts by version.
+		IsBackfill:     requests[0].lane.isBulk,
 		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 			lastSelections = selections
 			return build(ctx, requests, slices.DeleteFunc(slices.Clone(selections), func(selection shard.Selection) bool {
@@ -116,9 +117,8 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 }
 
 // isVersionExact reports whether another attempt of the same client request may have saved the rows. A drop forgets their block ID.
-// The views of a table also need that, because they divide its inserts by version.
 func (r *commitRequest) isVersionExact() bool {
-	return r.isForwarded || errors.Is(r.err, errWindowPassed) || r.Table.Rollups != nil
+	return r.isForwarded || errors.Is(r.err, errWindowPassed)
 }
 
 // acceptSelection returns nil if the rows are to be written. It runs after the reservation: a DROP PARTITION that follows
