@@ -262,7 +262,7 @@ var errorCases = []struct {
 	{"EXPLAIN DROP TABLE t", errcode.NotImplemented, "other than SELECT"},
 	{"SELECT 1 FROM a PASTE JOIN b", errcode.NotImplemented, "PASTE JOIN"},
 	{"SELECT a FROM t GROUP BY a, ROLLUP(b)", errcode.NotImplemented, "beside other keys"},
-	{"SELECT a FROM t FINAL", errcode.NotImplemented, "FINAL"},
+	{"SELECT a FROM t FINAL SAMPLE 1", errcode.NotImplemented, "SAMPLE"},
 	{"SELECT a FROM t LIMIT 1 WITH TIES", errcode.NotImplemented, "WITH TIES"},
 	{"SELECT 1 EXCEPT SELECT 2", errcode.NotImplemented, "EXCEPT"},
 	{"ALTER TABLE t ON CLUSTER main DELETE WHERE a = 1", errcode.NotImplemented, "a mutation (ALTER TABLE ... DELETE)"},

@@ -106,6 +106,13 @@ func (e *Engine) finishArchive(ctx context.Context, sourceUUID string) error {
 	if err := e.maintainReplicas(ctx, writers, request); err != nil {
 		return err
 	}
+	// The rows must not have fewer copies in the target than they had in the source.
+	for _, rollup := range source.Rollups {
+		err := e.maintainReplicas(ctx, e.listNodes(source, true), maintenanceRequest{Action: string(sql.SyncReplica), TableUUID: rollup.TargetUUID})
+		if err != nil {
+			return err
+		}
+	}
 	return e.config.Catalog.Execute(ctx, &ddl.ArchiveStep{SourceUUID: sourceUUID, Action: ddl.FinishArchive, Version: version}, "")
 }
 

@@ -75,6 +75,9 @@ func TestResultDoesNotDependOnHowRowsAreSplit(t *testing.T) {
 		for _, valueType := range vectortest.ListTypes(t) {
 			for _, suffix := range []string{"", "If", "Distinct", "OrNull"} {
 				types := slices.Repeat([]*column.Type{valueType}, max(definitions[base].minimumArguments, 1))
+				if strings.HasSuffix(base, "Map") && !valueType.Nullable {
+					types[0] = column.MapOf(column.UInt8, valueType)
+				}
 				if suffix == "If" {
 					types = append(types, column.UInt8.WithNullable(true))
 				}
