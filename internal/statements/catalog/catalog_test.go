@@ -193,7 +193,7 @@ func TestUnknownFormatStopsNodeAndStays(t *testing.T) {
 		expectedText string
 	}{
 		{logFile, encodeLog(`{"views": []}`), `"views"`},
-		{logFile, encodeLog(`{"tables": [{"definition": {"projections": []}}]}`), `"projections"`},
+		{logFile, encodeLog(`{"tables": [{"definition": {"unknown_field": []}}]}`), `"unknown_field"`},
 		{logFile, encodeLog(`{"operations": {"u": [{"version": 2, "kind": 99}]}}`), "kind 99"},
 		{voteFile, manifest.EncodeValue(map[int]int{99: 1}), voteFile},
 		{migration.FileName, manifest.EncodeValue(migration.Records{"view/v": []byte("{}")}), `"view"`},

@@ -39,7 +39,7 @@ func TestLimitsAndRefusals(t *testing.T) {
 		{"SELECT arrayJoin(a), range(number + 50000) AS a FROM numbers(1) ORDER BY 1 SETTINGS max_memory_usage = 50000000", errcode.MemoryLimitExceeded, "max_memory_usage"},
 		{"SELECT intDiv(1, publisher_id) FROM events", errcode.IllegalDivision, ""},
 		{"SELECT count(), anyHeavy(number) FROM numbers(1)", errcode.UnknownFunction, "anyHeavy"},
-		{"SELECT sumState(number) FROM numbers(1)", errcode.NotImplemented, "-State"},
+		{"SELECT sumForEach(number) FROM numbers(1)", errcode.NotImplemented, "-ForEach"},
 		{"SELECT * FROM events RIGHT ANY JOIN conversions USING (user_id)", errcode.NotImplemented, "RIGHT ANY JOIN"},
 		{"SELECT number AS a, a + 1 AS b FROM numbers(1) ORDER BY a WITH FILL, b WITH FILL", errcode.NotImplemented, "WITH FILL"},
 		{"SELECT number FROM numbers(1) ORDER BY number WITH FILL STEP -1", errcode.BadArguments, "STEP"},
