@@ -193,11 +193,11 @@ func (g *Group) planPartition(partition *manifest.Partition, policy mergeplan.Po
 //
 // No merge spans the last known position of a replica, so that one that was away does not download rows
 // again that it has, inside a newer part. Parts that a reachable replica is still fetching stay as they
-// are, unless that would let the partition grow toward its part limit.
+// are, unless that would let the partition or the table grow toward its part limit.
 func (g *Group) splitRuns(partition *manifest.Partition, isForced bool) [][]manifest.Part {
 	l := g.leadership
 	parts := partition.GetAttachedParts()
-	isNearPartLimit := len(parts) > g.config.Limits.MaxPartsInPartition/4
+	isNearPartLimit := len(parts) > g.config.Limits.MaxPartsInPartition/4 || g.CountMergeDebt() > 0
 	var barriers []uint64
 	var excluded []manifest.Range
 	for replica, progress := range l.followers {

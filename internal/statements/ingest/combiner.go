@@ -14,6 +14,10 @@ import (
 const (
 	// refillPercent is below 100 because a load balancer sends some clients to other nodes, and batches vary in size.
 	refillPercent = 75
+	// From scatteredPartitionCount partitions, the parts of an insert cost more than its rows, and a concurrent batch would
+	// have most of them again. Such an insert waits longer for the running batch.
+	scatteredPartitionCount = 64
+	scatteredDelayFactor    = 8
 	// queueTimeout bounds the wait for the start of a batch while the queue saves none.
 	queueTimeout = 5 * time.Second
 	// minSaveTime is the remaining time below which an insert joins no batch, which would get its deadline.
@@ -45,6 +49,14 @@ func (r *commitRequest) getRemainingTime() time.Duration {
 		return time.Until(deadline)
 	}
 	return insertTimeout
+}
+
+// getMaxQueueDelay bounds the wait of the request for an earlier batch.
+func (r *commitRequest) getMaxQueueDelay() time.Duration {
+	if len(r.partitions) >= scatteredPartitionCount {
+		return scatteredDelayFactor * r.lane.maxQueueDelay
+	}
+	return r.lane.maxQueueDelay
 }
 
 // outcome is the result of one attempt.
@@ -178,7 +190,7 @@ func (q *queue) getStartDelay(l *lane) time.Duration {
 	switch {
 	case q.sizeBytes >= l.maxBatchBytes:
 	case q.sizeBytes < int64(q.runningCount)*l.bytesPerRunningBatch:
-		return l.maxQueueDelay - time.Since(q.requests[0].queueTime)
+		return q.requests[0].getMaxQueueDelay() - time.Since(q.requests[0].queueTime)
 	case q.sizeBytes < q.expectedBytes:
 		return time.Until(q.refillDeadline)
 	}
@@ -205,7 +217,7 @@ func (c *combiner) runBatch(key queueKey, q *queue, batch []*commitRequest) {
 		q.saveTime = time.Now()
 	}
 	if key.lane.isBulk {
-		q.expectRefill(batch, min(time.Since(startTime), key.lane.maxQueueDelay))
+		q.expectRefill(batch, min(time.Since(startTime), batch[0].getMaxQueueDelay()))
 	}
 	q.runningCount--
 	c.startBatches(key, q)
