@@ -196,6 +196,12 @@ func (g *group) runMerge(ctx context.Context, job *inventory.Merge, class schedu
 func (g *group) writeMerge(
 	ctx context.Context, job *inventory.Merge, class scheduler.Class, sources []*part.File, options merge.Options,
 ) (path string, finish func() error, err error) {
+	for index := 0; index < len(sources) && isTinyMerge(*job); index++ {
+		defer sources[index].Unload()
+		if err := sources[index].PreloadUncached(tinyMergeBytes); err != nil {
+			return "", nil, err
+		}
+	}
 	if err := g.files.KeepAbandonedColumns(options.Table, sources...); err != nil {
 		return "", nil, err
 	}

@@ -193,9 +193,14 @@ func (h *Host) IsLeader(tableUUID string) (isLeader bool) {
 
 // ListParts returns the part files of a table, except those of detached partitions. The files that only running
 // queries retain are inactive.
-func (h *Host) ListParts(tableUUID string) []PartInfo { return h.listParts(tableUUID, false) }
+func (h *Host) ListParts(tableUUID string) []PartInfo { return h.ListPartitionParts(tableUUID, "") }
 
-func (h *Host) listParts(tableUUID string, isDetached bool) []PartInfo {
+// ListPartitionParts is ListParts for one partition, or for all if partitionID is empty.
+func (h *Host) ListPartitionParts(tableUUID, partitionID string) []PartInfo {
+	return h.listParts(tableUUID, partitionID, false)
+}
+
+func (h *Host) listParts(tableUUID, partitionID string, isDetached bool) []PartInfo {
 	g := h.findGroup(tableUUID)
 	if g == nil {
 		return nil
@@ -204,16 +209,20 @@ func (h *Host) listParts(tableUUID string, isDetached bool) []PartInfo {
 	g.runLocked(func() {
 		retained := g.files.PinRetained()
 		defer g.files.Unpin(retained)
-		for _, file := range append(g.machine.Inventory().ListFiles(), retained...) {
+		files := g.machine.Inventory().ListPartitionFiles(partitionID)
+		if partitionID == "" {
+			files = g.machine.Inventory().ListFiles()
+		}
+		files = slices.DeleteFunc(append(files, retained...), func(file inventory.File) bool {
 			expected := g.machine.Manifest().Partitions[file.Partition]
-			if isDetached != (expected != nil && file.Max <= expected.DetachedThrough) {
-				continue
-			}
-			handle := g.files.GetHandle(file)
-			parts = append(parts, PartInfo{
+			return isDetached != (expected != nil && file.Max <= expected.DetachedThrough) || partitionID != "" && file.Partition != partitionID
+		})
+		parts = make([]PartInfo, len(files))
+		for index, file := range files {
+			parts[index] = PartInfo{
 				PartitionID: file.Partition, MinBlock: file.Min, MaxBlock: file.Max,
-				Level: file.Level, RowCount: file.RowCount, AttemptIDSum: file.AttemptIDSum, Active: g.isServed(file), File: handle,
-			})
+				Level: file.Level, RowCount: file.RowCount, AttemptIDSum: file.AttemptIDSum, Active: g.isServed(file), File: g.files.GetHandle(file),
+			}
 		}
 	})
 	for index := range parts { // Inserts wait for the mutex, and formatting takes longer than the listing.
@@ -238,7 +247,7 @@ func (h *Host) ListDetachedParts(tableUUID string) []DetachedPart {
 		return nil
 	}
 	var parts []DetachedPart
-	for _, info := range h.listParts(tableUUID, true) {
+	for _, info := range h.listParts(tableUUID, "", true) {
 		parts = append(parts, DetachedPart{Name: info.Name, PartitionID: info.PartitionID, Path: info.Path, SizeBytes: info.File.GetSize()})
 	}
 	for _, directory := range []string{partstore.DetachedDirectory, partstore.SalvageDirectory} {

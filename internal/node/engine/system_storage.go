@@ -30,10 +30,15 @@ func (e *Engine) listLocalTables(request query.VirtualRead) []*schema.Table {
 // newItemTable returns a system table with a row for each item of each local table. Its first columns are
 // database and table.
 func newItemTable[Item any](e *Engine, listItems func(tableUUID string) []Item, columns ...rowColumn[*tableItem[Item]]) *query.VirtualTable {
+	return newFilteredItemTable(e, func(tableUUID string, _ query.VirtualRead) []Item { return listItems(tableUUID) }, columns...)
+}
+
+// newFilteredItemTable is newItemTable with items that the conditions of a query can limit.
+func newFilteredItemTable[Item any](e *Engine, listItems func(string, query.VirtualRead) []Item, columns ...rowColumn[*tableItem[Item]]) *query.VirtualTable {
 	listRows := func(_ context.Context, request query.VirtualRead) ([]*tableItem[Item], error) {
 		var rows []*tableItem[Item]
 		for _, table := range e.listLocalTables(request) {
-			for _, item := range listItems(table.UUID) {
+			for _, item := range listItems(table.UUID, request) {
 				rows = append(rows, &tableItem[Item]{table, item})
 			}
 		}
@@ -73,8 +78,8 @@ type partRow struct {
 	partition *string // The text of the partition value, shared by the parts of a partition. Empty until it is read.
 }
 
-func (e *Engine) listParts(tableUUID string) []partRow {
-	infos := e.config.Host.ListParts(tableUUID)
+func (e *Engine) listParts(tableUUID string, request query.VirtualRead) []partRow {
+	infos := e.config.Host.ListPartitionParts(tableUUID, request.Equalities["partition_id"])
 	rows, partitions := make([]partRow, len(infos)), map[string]*string{}
 	for index, info := range infos {
 		if partitions[info.PartitionID] == nil {
@@ -98,7 +103,7 @@ func (p *partRow) getPartition() string {
 func (e *Engine) defineParts() *query.VirtualTable {
 	type row = *tableItem[partRow]
 	getSize := func(r row) uint64 { return r.item.File.GetSize() }
-	return newItemTable(e, e.listParts,
+	return newFilteredItemTable(e, e.listParts,
 		stringColumn("partition", func(r row) string { return r.item.getPartition() }),
 		stringColumn("partition_id", func(r row) string { return r.item.PartitionID }),
 		stringColumn("name", func(r row) string { return r.item.Name }),

@@ -41,6 +41,8 @@ type Inventory struct {
 	version    uint64
 	actions    Actions
 
+	// heldEntries has results of HoldsAll. Whatever removes a file invalidates a partition, and Reconcile then clears it.
+	heldEntries           map[*manifest.Entry]bool
 	populatedList         []*partition // Parallel to populated.list(), or nil.
 	totals                Totals
 	partitionsByFileCount map[int]int // The number of partitions that have each positive count of served files.
@@ -63,6 +65,7 @@ type partition struct {
 	orphans         []File // Files that match no expected part, but can hold rows of a missing one.
 	version         uint64 // Changes whenever served can have changed.
 	totals          Totals
+	isFragmented    bool
 	expectedCount   int // Of the expected parts.
 	insertedCount   int // Of the attached, served files that hold one entry.
 }
@@ -71,6 +74,7 @@ type partition struct {
 func New(files []File, staged []StagedFile) *Inventory {
 	inventory := &Inventory{
 		partitions: map[string]*partition{}, dirty: map[string]struct{}{}, partitionsByFileCount: map[int]int{},
+		heldEntries: map[*manifest.Entry]bool{},
 	}
 	for _, file := range slices.SortedFunc(slices.Values(files), compareFiles) {
 		inventory.AddFile(file)
@@ -199,6 +203,18 @@ func (v *Inventory) Holds(entry *manifest.Entry, part manifest.NewPart) bool {
 	return local != nil && (local.findStaged(file, matchTicket(entry)) >= 0 || local.hasFile(file))
 }
 
+// HoldsAll reports whether Holds is true for every part of the unapplied insert entry. Each report asks that again.
+func (v *Inventory) HoldsAll(entry *manifest.Entry) bool {
+	if len(v.dirty) == 0 && v.heldEntries[entry] {
+		return true
+	}
+	isHeld := !slices.ContainsFunc(entry.Insert.Parts, func(part manifest.NewPart) bool { return !v.Holds(entry, part) })
+	if isHeld {
+		v.heldEntries[entry] = true
+	}
+	return isHeld
+}
+
 // HasFile reports whether ListFiles has file.
 func (v *Inventory) HasFile(file File) bool {
 	local := v.partitions[file.Partition]
@@ -213,6 +229,7 @@ func (p *partition) hasFile(file File) bool {
 // ApplyInsert gives the staged files of an insert entry, which state has just applied, their final names. Its cost does not
 // depend on the size of a partition that serves all of its files and lacks none: Reconcile would only append the new file.
 func (v *Inventory) ApplyInsert(state *manifest.Manifest, entry *manifest.Entry) {
+	delete(v.heldEntries, entry)
 	isOfEntry := matchTicket(entry)
 	for _, part := range entry.Insert.Parts {
 		file, local, expected := getInsertedFile(entry.Position, part), v.ensurePartition(part.Partition), state.Partitions[part.Partition]
@@ -286,6 +303,14 @@ func (v *Inventory) ListFiles() []File {
 		files = append(files, v.partitions[id].files...)
 	}
 	return files
+}
+
+// ListPartitionFiles is ListFiles for one partition.
+func (v *Inventory) ListPartitionFiles(id string) []File {
+	if local := v.partitions[id]; local != nil {
+		return slices.Clone(local.files)
+	}
+	return nil
 }
 
 // ListStagedFiles returns the staged files, by partition.

@@ -36,6 +36,7 @@ func (v *Inventory) Reconcile(state *manifest.Manifest, conditions Conditions) {
 	if v.checkStagedFiles(state); len(v.dirty) == 0 {
 		return
 	}
+	conditions.FindBlockWrites = cacheBlockWrites(conditions.FindBlockWrites)
 	for _, id := range slices.Sorted(maps.Keys(v.dirty)) {
 		expected := state.Partitions[id]
 		if expected == nil {
@@ -58,6 +59,26 @@ func (v *Inventory) Reconcile(state *manifest.Manifest, conditions Conditions) {
 		}
 	}
 	clear(v.dirty)
+	clear(v.heldEntries)
+}
+
+// cacheBlockWrites makes find read the records of an ID once. The staged files of hundreds of partitions can share it.
+func cacheBlockWrites(find func(schema.BlockID) ([]manifest.BlockWrite, error)) func(schema.BlockID) ([]manifest.BlockWrite, error) {
+	var found map[schema.BlockID][]manifest.BlockWrite
+	return func(id schema.BlockID) (writes []manifest.BlockWrite, err error) {
+		writes, isFound := found[id]
+		if isFound {
+			return writes, nil
+		}
+		if writes, err = find(id); err != nil {
+			return writes, err
+		}
+		if found == nil {
+			found = map[schema.BlockID][]manifest.BlockWrite{}
+		}
+		found[id] = writes
+		return writes, nil
+	}
 }
 
 // checkStagedFiles invalidates the partitions with a staged file that is expired, or that can be a missing part.

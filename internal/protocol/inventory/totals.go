@@ -84,6 +84,9 @@ func (v *Inventory) recordResults(state *manifest.Manifest, expected *manifest.P
 	v.totals.replace(local.totals, totals)
 	v.version++
 	local.totals, local.version, local.expectedCount, local.detachedThrough = totals, v.version, len(expected.Parts), expected.DetachedThrough
-	v.fragmented.setMember(expected.ID, mayMerge && len(expected.GetAttachedParts()) > 1)
+	if isFragmented := mayMerge && len(expected.GetAttachedParts()) > 1; isFragmented != local.isFragmented {
+		local.isFragmented = isFragmented
+		v.fragmented.setMember(expected.ID, isFragmented)
+	}
 	v.staging.setMember(expected.ID, len(local.staged) > 0)
 }

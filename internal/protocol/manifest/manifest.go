@@ -57,6 +57,9 @@ func (p *Partition) FindParts(minBlock, maxBlock uint64) (start, end int) {
 
 // GetAttachedParts returns the parts that reads see.
 func (p *Partition) GetAttachedParts() []Part {
+	if p.DetachedThrough == 0 {
+		return p.Parts
+	}
 	start, _ := p.FindParts(p.DetachedThrough+1, p.DetachedThrough+1)
 	return p.Parts[start:]
 }

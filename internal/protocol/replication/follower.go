@@ -232,7 +232,7 @@ const maxGapsOfEntry = 16
 func (g *Group) listGaps() []manifest.Range {
 	gaps := g.inventory.ListGaps()
 	for _, entry := range g.log.getAfter(g.manifest.Index()) {
-		if entry.Insert == nil {
+		if entry.Insert == nil || g.inventory.HoldsAll(entry) {
 			continue
 		}
 		start := len(gaps)

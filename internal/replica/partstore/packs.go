@@ -1,7 +1,6 @@
 package partstore
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"io"
@@ -14,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/diskbudget"
 	"lodestone.example/lodestone.git/internal/replica/partpack"
+	"lodestone.example/lodestone.git/internal/storage/part"
 	"lodestone.example/lodestone.git/internal/storage/writecache"
 )
 
@@ -68,10 +68,13 @@ func receivePacked(pack io.Writer, source io.Reader, expected manifest.NewPart, 
 	if _, err := io.ReadFull(source, buffer); err != nil {
 		return InterruptedError{err}
 	}
-	if err := verifyPart(bytes.NewReader(buffer), int64(len(buffer)), expected.RowCount, expected.AttemptIDSum); err != nil {
-		return err
+	summary, err := part.VerifyBytes(buffer)
+	if err == nil {
+		err = CheckSummary(summary, expected.RowCount, expected.AttemptIDSum)
 	}
-	_, err := pack.Write(buffer)
+	if err == nil {
+		_, err = pack.Write(buffer)
+	}
 	return err
 }
 

@@ -153,9 +153,13 @@ func (i *Insert) makeRequest(target insertid.Identity) insertid.Request {
 }
 
 func (i *Insert) makeCommitRequest(ctx context.Context, request insertid.Request) *commitRequest {
+	queueLane := i.admission.lane
+	if i.admission.isBusy && len(i.partitions) >= scatteredPartitionCount && i.admission.bufferedBytes > maxForwardedBytes {
+		queueLane = &i.service.bulkLane // Such a backfill is too slow to be known by its volume.
+	}
 	return &commitRequest{
 		ctx: ctx, Request: request, partitions: i.partitions,
-		sizeBytes: i.admission.bufferedBytes, lane: i.admission.lane, deadline: i.admission.deadline, priority: i.options.Priority,
+		sizeBytes: i.admission.bufferedBytes, lane: queueLane, deadline: i.admission.deadline, priority: i.options.Priority,
 		isForwarded: i.hasOtherAttempt(), isThrottled: i.spill != nil || i.admission.bufferedBytes > maxForwardedBytes,
 	}
 }

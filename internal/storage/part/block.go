@@ -39,8 +39,10 @@ func chainChecksum(chain, checksum uint64) uint64 { return (chain ^ checksum) * 
 
 // source is the bytes of one part.
 type source struct {
-	reader io.ReaderAt
-	path   string
+	reader      io.ReaderAt
+	path        string
+	content     []byte // All bytes of reader, or nil.
+	skipsRanges bool   // The footer and the segments need no ranges or keys.
 }
 
 // errStructureNeedsCleaning is EUCLEAN, which only Linux defines. XFS and ext4 report corruption with it and with EBADMSG.
@@ -65,6 +67,14 @@ func (s source) readBytes(buffer []byte, location extent) ([]byte, error) {
 		return nil, classifyError(s.path, fmt.Errorf("read %d bytes at offset %d: %w", len(buffer), location.offset, err))
 	}
 	return buffer, nil
+}
+
+// viewBytes is readBytes for a result that is only read. It needs no copy if the source is in memory.
+func (s source) viewBytes(location extent) ([]byte, error) {
+	if location.getEnd() <= int64(len(s.content)) {
+		return s.content[location.offset:location.getEnd()], nil
+	}
+	return s.readBytes(nil, location)
 }
 
 // checkBlock returns the payload of block, which was read at offset.

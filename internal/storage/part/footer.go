@@ -114,7 +114,13 @@ const streamNamesTag = 'S'
 // sectionList holds byte strings in one allocation.
 type sectionList = column.Strings
 
-func readSections(cursor *codec.Cursor, count int) sectionList {
+func (s source) readSections(cursor *codec.Cursor, count int) sectionList {
+	if s.skipsRanges {
+		for range count {
+			cursor.ReadPrefixed()
+		}
+		return sectionList{}
+	}
 	sections := sectionList{Offsets: make([]uint32, 1, count+1), Data: make([]byte, 0, cursor.Len())}
 	for range count {
 		sections.Append(cursor.ReadPrefixed())
@@ -163,7 +169,7 @@ func appendFooter(buffer []byte, f *footer, schemaData []byte, ranges [][]byte) 
 }
 
 // parseFooter parses the payload of the footer block that starts at offset.
-func parseFooter(cursor *codec.Cursor, offset int64, version uint64) (*footer, error) {
+func (s source) parseFooter(cursor *codec.Cursor, offset int64, version uint64) (*footer, error) {
 	f := &footer{version: version, compression: Compression(cursor.ReadUint8())}
 	f.summary = Summary{
 		TableUUID: string(cursor.ReadPrefixed()), PartitionID: string(cursor.ReadPrefixed()),
@@ -188,7 +194,7 @@ func parseFooter(cursor *codec.Cursor, offset int64, version uint64) (*footer, e
 	if position != offset {
 		cursor.Fail("blocks end at offset %d, expected %d", position, offset)
 	}
-	f.ranges = readSections(cursor, len(f.schema.columns))
+	f.ranges = s.readSections(cursor, len(f.schema.columns))
 	if cursor.Len() > 0 {
 		if tag := cursor.ReadUint8(); tag != streamNamesTag {
 			return nil, fmt.Errorf("%w: a field with tag %d follows the known fields", ErrUnsupportedVersion, tag)
@@ -211,7 +217,7 @@ func (s source) readFooter(sizeBytes int64) (*footer, error) {
 		return nil, NewCorruptionError(s.path, "file has only %d bytes", sizeBytes)
 	}
 	tailBytes := min(sizeBytes, usualTailBytes)
-	tail, err := s.readBytes(nil, extent{sizeBytes - tailBytes, tailBytes})
+	tail, err := s.viewBytes(extent{sizeBytes - tailBytes, tailBytes})
 	if err != nil {
 		return nil, err
 	}
@@ -223,7 +229,7 @@ func (s source) readFooter(sizeBytes int64) (*footer, error) {
 	}
 	if location.sizeBytes <= int64(len(block)) {
 		block = block[len(block)-int(location.sizeBytes):]
-	} else if block, err = s.readBytes(nil, location); err != nil {
+	} else if block, err = s.viewBytes(location); err != nil {
 		return nil, err
 	}
 	payload, err := s.checkBlock(block, location.offset, 0)
@@ -235,7 +241,7 @@ func (s source) readFooter(sizeBytes int64) (*footer, error) {
 	if version == 0 || version > formatVersion {
 		return nil, errcode.New(errcode.NotImplemented, "part %s: %w %d, expected at most %d", s.path, ErrUnsupportedVersion, version, formatVersion)
 	}
-	f, err := parseFooter(&cursor, location.offset, version)
+	f, err := s.parseFooter(&cursor, location.offset, version)
 	if errors.Is(err, ErrUnsupportedVersion) {
 		return nil, errcode.New(errcode.NotImplemented, "part %s: footer: %w", s.path, err)
 	} else if err != nil {

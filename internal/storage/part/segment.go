@@ -33,7 +33,11 @@ type Segment struct {
 // readSegment reads the index of one segment of f.
 func (s source) readSegment(f *footer, index int) (*Segment, error) {
 	entry, columnCount := f.segments[index], len(f.schema.columns)
-	payload, err := s.readBlock(nil, entry.indexExtent, f.summary.AttemptIDSum)
+	block, err := s.viewBytes(entry.indexExtent)
+	if err != nil {
+		return nil, err
+	}
+	payload, err := s.checkBlock(block, entry.indexExtent.offset, f.summary.AttemptIDSum)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +59,7 @@ func (s source) readSegment(f *footer, index int) (*Segment, error) {
 	if rowCount == 0 || rowCount != entry.rowCount || position != entry.indexExtent.offset {
 		cursor.Fail("%d rows end at offset %d, expected %d rows and offset %d", rowCount, position, entry.rowCount, entry.indexExtent.offset)
 	}
-	segment.sections = readSections(&cursor, columnCount+1)
+	segment.sections = s.readSections(&cursor, columnCount+1)
 	if err := cursor.Finish(); err != nil {
 		return nil, NewCorruptionError(s.path, "index of segment %d: %w", index, err)
 	}

@@ -19,6 +19,15 @@ func Verify(r io.ReaderAt, size int64) (Summary, error) {
 	return verified.summary, nil
 }
 
+// VerifyBytes is Verify for a part in memory.
+func VerifyBytes(data []byte) (Summary, error) {
+	verified, err := source{reader: bytes.NewReader(data), content: data}.verify(int64(len(data)), nil)
+	if err != nil {
+		return Summary{}, err
+	}
+	return verified.summary, nil
+}
+
 // verifier checks the blocks of a part in file order.
 type verifier struct {
 	source
@@ -39,6 +48,7 @@ func (s source) verify(sizeBytes int64, throttle func(bytes int) error) (*footer
 	defer verifierPool.Put(v)
 	defer v.reset()
 	v.source, v.throttle = s, throttle
+	v.skipsRanges = true
 	return v.checkRest(sizeBytes)
 }
 
