@@ -95,10 +95,20 @@ func (p *FetchPlanner) Start(files *Inventory, state *manifest.Manifest, peers m
 }
 
 func (p *FetchPlanner) addRequestedRanges(fetch *Fetch, files *Inventory, state *manifest.Manifest, throughIndex uint64) {
+	if throughIndex < files.getGapSummary().firstMissingIndex { // All are still on their way.
+		return
+	}
+	runningRanges := map[string][]manifest.Range{}
+	for _, running := range p.running {
+		for _, requested := range running.RequestedRanges {
+			runningRanges[requested.Range.Partition] = append(runningRanges[requested.Range.Partition], requested.Range)
+		}
+	}
 	var sizeBytes uint64
 	for part := range files.IterateMissing {
 		if (part.SizeBytes >= largePartBytes) != fetch.hasLargeParts || part.Max > throughIndex ||
-			p.refusals[part.GetRange()].peers.Has(fetch.From) || p.isFetching(part.GetRange()) {
+			p.refusals[part.GetRange()].peers.Has(fetch.From) ||
+			slices.ContainsFunc(runningRanges[part.Partition], func(r manifest.Range) bool { return r.Overlaps(part.Partition, part.Min, part.Max) }) {
 			continue
 		}
 		fetch.RequestedRanges = append(fetch.RequestedRanges, files.GetRequestedRange(state, part))
@@ -107,14 +117,6 @@ func (p *FetchPlanner) addRequestedRanges(fetch *Fetch, files *Inventory, state 
 			return
 		}
 	}
-}
-
-func (p *FetchPlanner) isFetching(blocks manifest.Range) bool {
-	return slices.ContainsFunc(p.running, func(fetch *Fetch) bool {
-		return slices.ContainsFunc(fetch.RequestedRanges, func(requested RequestedRange) bool {
-			return requested.Range.Overlaps(blocks.Partition, blocks.Min, blocks.Max)
-		})
-	})
 }
 
 // Finish ends fetch, whether or not it succeeded. Whatever is still missing is asked of the other peer first.

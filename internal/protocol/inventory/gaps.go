@@ -19,7 +19,8 @@ const (
 type gapSummary struct {
 	gaps []manifest.Range
 	// completeIndex is the index before the first missing part that is not detached.
-	completeIndex uint64
+	completeIndex     uint64
+	firstMissingIndex uint64 // Of all missing parts.
 }
 
 func (v *Inventory) getGapSummary() *gapSummary {
@@ -44,7 +45,7 @@ func (v *Inventory) getGapSummary() *gapSummary {
 	} else if len(summary.gaps) > maxExactGaps {
 		summary.gaps = joined
 	}
-	v.gapSummary = summary
+	summary.firstMissingIndex, v.gapSummary = all.Min, summary
 	return summary
 }
 
