@@ -164,3 +164,24 @@ func TestBatchOfInsertsWithManyPartitionsFitsOneEntry(t *testing.T) {
 		}
 	}
 }
+
+// Their partitions together exceed the limit of an entry, but they share all of them.
+func TestInsertsWithManyPartitionsWaitAndShareOneBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newCombinerFixture(4)
+		var partitions []*partitionRows
+		for index := range maxPartitionCount {
+			partitions = append(partitions, &partitionRows{id: fmt.Sprint(index)})
+		}
+		for id := range byte(7) {
+			request := insertid.Request{Table: &schema.Table{}, Identity: insertid.Identity{BlockID: schema.BlockID{id}}}
+			go f.submit(&commitRequest{ctx: t.Context(), Request: request, partitions: partitions, sizeBytes: 100, lane: &f.lane})
+			synctest.Wait()
+		}
+		f.expectBatch(t, 0)
+		time.Sleep(2 * f.lane.maxQueueDelay)
+		f.expectBatch(t)
+		close(f.finish)
+		f.expectBatch(t, 1, 2, 3, 4, 5, 6)
+	})
+}
