@@ -118,6 +118,17 @@ func TestLanesSeparateBackfillFromLiveInserts(t *testing.T) {
 	}
 }
 
+// A load balancer uses a few of its connections again at once.
+func TestBusyConnectionJoinsBackfillOfIdleOnes(t *testing.T) {
+	var flows flowTable
+	for range 10 {
+		flows.beginInsert(false, 690_000)
+	}
+	if volumeBytes, _ := flows.beginInsert(true, 690_000); volumeBytes <= maxLiveInsertBytes {
+		t.Errorf("volume %d, expected that of all 11 inserts", volumeBytes)
+	}
+}
+
 func TestOverloadDelaysAndThenRefuses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service := newAdmissionService(32 << 20)

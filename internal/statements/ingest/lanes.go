@@ -80,8 +80,8 @@ func (c *Connection) startInsert(now time.Time) (isBusy bool) {
 //
 // A producer sends batches of similar size, so the inserts of one size class form a flow, whichever connections they use.
 // The volume of a flow is its bytes in progress and its recent ones. A backfill has a high volume both when it is fast and
-// when it is held back. Busy connections form flows of their own, which separates a backfill that keeps its connections from
-// live inserts of the same size.
+// when it is held back. The inserts of busy connections do not count for those of the others, which separates a backfill that
+// keeps its connections from live inserts of the same size.
 type flowTable struct {
 	mutex                sync.Mutex
 	busyFlows, idleFlows [sizeClassCount]flow
@@ -97,6 +97,8 @@ func (f *flow) getFinishedBytes(now time.Time) float64 {
 	return f.finishedBytes * math.Exp(-float64(now.Sub(f.finishTime))/float64(volumeDecayTime))
 }
 
+func (f *flow) getVolume(now time.Time) int64 { return f.runningBytes + int64(f.getFinishedBytes(now)) }
+
 // beginInsert returns the volume of the flow of an insert of sizeBytes as sent. The caller calls finish once, when the insert has ended.
 func (t *flowTable) beginInsert(isBusy bool, sizeBytes int64) (volumeBytes int64, finish func()) {
 	if sizeBytes > maxLiveInsertBytes {
@@ -104,16 +106,17 @@ func (t *flowTable) beginInsert(isBusy bool, sizeBytes int64) (volumeBytes int64
 	}
 	sizeBytes += insertOverheadBytes
 	index := 1 + int(sizeClassesPerDoubling*math.Log2(float64(sizeBytes)/insertOverheadBytes))
-	flows := &t.idleFlows
-	if isBusy {
-		flows = &t.busyFlows
-	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	own, startTime := &flows[index], time.Now()
+	own, startTime := &t.idleFlows[index], time.Now()
+	if isBusy {
+		own = &t.busyFlows[index]
+	}
 	own.runningBytes += sizeBytes
-	for _, similar := range flows[index-1 : index+2] {
-		volumeBytes += similar.runningBytes + int64(similar.getFinishedBytes(startTime))
+	for similar := index - 1; similar <= index+1; similar++ {
+		if volumeBytes += t.idleFlows[similar].getVolume(startTime); isBusy {
+			volumeBytes += t.busyFlows[similar].getVolume(startTime)
+		}
 	}
 	return volumeBytes, func() {
 		t.mutex.Lock()
