@@ -71,6 +71,9 @@ built parts of about 100,000 rows, and was current without a merge.
 | An insert left its queue after 5 s. | Only if the queue has saved nothing for that long |
 | Every insert waited up to 200 ms for a third replica that was behind. | Only backfills do. |
 
+With each merge slowed to 6.7 MB/s by a sleep, two shards took 2.5 million rows/s for 12 s and then 0.2 to 0.7 million for 34 s. No insert was refused, and the live p99 was 108 ms.
+That is one run on four busy cores. About 700 of its 4,400 batches counted as live, and were not paced, because 48 connections that wait make a small volume on six nodes.
+
 ## Memory for a shard that has stopped
 
 A fixed share for each shard would leave 6 MB at 40 shards. A shard instead waits while it holds more than is free, as a port of a switch with a shared buffer does.
