@@ -137,7 +137,7 @@ func (d *kafkaDrill) run(ctx context.Context) (err error) {
 		err = d.runLoad(ctx)
 	}
 	if err == nil && options.Kafka.ComparesHTTP {
-		err = d.compareHTTP(ctx)
+		d.result.HTTPSeconds, d.result.HTTPCPUSecondsPerMillionRows, err = d.insertOverHTTP(ctx, options.Table+"_http")
 	}
 	return err
 }
@@ -183,6 +183,11 @@ func (d *kafkaDrill) runStages(ctx context.Context) error {
 	d.reporter.addEvent(EventStep, "stopped the consumers; producing a backlog of %d messages", backlogRows)
 	if err := d.sender.sendBacklog(ctx, backlogRows, d.reporter.startProgress("produce", int64(backlogRows))); err != nil {
 		return err
+	}
+	if options.Kafka.ComparesHTTP { // The first load of a process also pays for the page faults of its memory.
+		if _, _, err := d.insertOverHTTP(ctx, options.Table+"_warmup"); err != nil {
+			return err
+		}
 	}
 	startRows, err := d.countStoredRows(ctx)
 	if err != nil {

@@ -110,22 +110,22 @@ func (s *kafkaSender) sendBacklog(ctx context.Context, rowCount int, addProgress
 	})
 }
 
-// compareHTTP inserts the produced batches into a table of the same definition. It encodes them first, as the backlog was.
-func (d *kafkaDrill) compareHTTP(ctx context.Context) error {
-	options, name := d.options, d.options.Table+"_http"
-	d.reporter.addEvent(EventStep, "sending the same rows over HTTP, on %d connections for each shard", options.Connections)
+// insertOverHTTP inserts the produced batches into a new table of the same definition, and drops that. It encodes them first, as the backlog was.
+func (d *kafkaDrill) insertOverHTTP(ctx context.Context, name string) (seconds, cpuSecondsPerMillionRows float64, err error) {
+	options := d.options
+	d.reporter.addEvent(EventStep, "sending the same rows over HTTP to %s, on %d connections for each shard", name, options.Connections)
 	if err := d.runDDL(ctx, "SYSTEM STOP KAFKA CONSUMERS "+d.getQueue(), workload.BuildCreateEvents(name)); err != nil {
-		return err
+		return 0, 0, err
 	}
 	table := workload.Database + "." + name
 	batches := slices.DeleteFunc(slices.Clone(d.sender.batches), func(batch RecordedBatch) bool { return batch.Outcome != Produced })
 	requests := make([]client.Request, len(batches))
-	err := runClosedLoop(ctx, runtime.GOMAXPROCS(0), len(batches), func(_ context.Context, _, index int) (err error) {
+	err = runClosedLoop(ctx, runtime.GOMAXPROCS(0), len(batches), func(_ context.Context, _, index int) (err error) {
 		requests[index], err = buildHTTPRequest(table, batches[index].Batch, options)
 		return err
 	})
 	if err != nil {
-		return err
+		return 0, 0, err
 	}
 	startUsage, _ := d.meters.measure(ctx)
 	startTime := time.Now()
@@ -136,11 +136,11 @@ func (d *kafkaDrill) compareHTTP(ctx context.Context) error {
 		})
 	})
 	if err != nil {
-		return err
+		return 0, 0, err
 	}
-	d.result.HTTPSeconds = time.Since(startTime).Seconds()
-	d.result.HTTPCPUSecondsPerMillionRows, err = d.measureCPU(ctx, table, startUsage, d.result.StoredMessages)
-	return err
+	seconds = time.Since(startTime).Seconds()
+	cpuSecondsPerMillionRows, err = d.measureCPU(ctx, table, startUsage, d.sender.countRows(Produced))
+	return seconds, cpuSecondsPerMillionRows, errors.Join(err, d.runDDL(ctx, "DROP TABLE IF EXISTS "+table))
 }
 
 func buildHTTPRequest(table string, batch workload.Batch, options Options) (client.Request, error) {

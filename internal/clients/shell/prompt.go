@@ -58,7 +58,7 @@ func (s *Shell) RunPrompt(ctx context.Context, historyPath string) error {
 		var statements []string
 		statements, pendingText = sql.SplitStatements(pendingText + line + "\n")
 		for _, text := range statements {
-			editor.AppendHistory(strings.ReplaceAll(strings.TrimSpace(text), "\n", " ") + ";")
+			editor.AppendHistory(strings.ReplaceAll(strings.TrimSpace(sql.HideSecrets(text)), "\n", " ") + ";")
 			if err := saveHistory(editor, historyPath); err != nil {
 				s.printMessage("History is not saved: %v", err)
 				historyPath = ""

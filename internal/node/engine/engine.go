@@ -72,7 +72,8 @@ func New(config Config) *Engine {
 		Tables: tableResolver{e}, OpenSnapshot: config.Host.OpenSnapshot, MemoryLimitBytes: config.QueryMemoryLimitBytes,
 		Disk: config.QueryDisk, Projections: config.Projections, RunFragment: e.runFragment, FormatVersion: config.Host.GetFormatVersion,
 	})
-	e.kafka = kafka.New(kafka.Config{Services: e.getViewServices(), Node: e.node, IsLeader: config.Host.IsLeader, Logger: config.Logger})
+	e.kafka = kafka.New(kafka.Config{Services: e.getViewServices(), Topology: config.Topology, Node: e.node,
+		PeerClient: config.PeerClient, PeerServer: config.PeerServer, IsLeader: config.Host.IsLeader, Logger: config.Logger})
 	killMethod.Handle(config.PeerServer, e.handleKill)
 	maintainMethod.Handle(config.PeerServer, e.handleMaintenance)
 	checkBackupStatementMethod.Handle(config.PeerServer, e.handleCheckBackupStatement)

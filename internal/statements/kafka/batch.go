@@ -26,8 +26,8 @@ func (e *badMessageError) Error() string { return e.cause.Error() }
 
 // batchCounts describes a batch. Empty and bad messages also count as messages.
 type batchCounts struct {
-	messageCount, emptyCount, badCount, rowCount uint64
-	sizeBytes                                    int // Of the values of the messages.
+	messageCount, emptyCount, badCount, rowCount, commitCount uint64
+	sizeBytes                                                 int // Of the values of the messages.
 }
 
 // buildInsert returns an insert that has the rows of fetched, and takes over admission.

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
-	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/stream"
 	"lodestone.example/lodestone.git/internal/sql"
@@ -29,17 +29,20 @@ const (
 
 // consumer serves one view in one shard, under one version of the catalog.
 type consumer struct {
-	node     topology.Node
+	service  *Service
 	input    *view.Input
 	view     *schema.Table
 	target   *ddl.Table
-	progress *viewProgress
+	progress *viewProgress // Nil on a follower, which only runs the turns that the leader sends.
+	cancel   context.CancelFunc
+	done     chan struct{} // Closed when run has returned.
 
-	settings ddl.KafkaSettings
-	brokers  *brokerClient
-	readers  map[partitionKey]*partitionReader
-	running  sync.WaitGroup
-	wakeup   chan struct{} // A reader has ended.
+	hasClient atomic.Bool // settings and brokers are set.
+	settings  ddl.KafkaSettings
+	brokers   *brokerClient
+	readers   map[partitionKey]*partitionReader
+	running   sync.WaitGroup
+	wakeup    chan struct{} // A reader has ended.
 }
 
 // isCurrent reports whether state changes nothing for the consumer. The move of a stream changes the version of the target.
@@ -51,14 +54,18 @@ func (c *consumer) isCurrent(state *ddl.State) bool {
 
 func (c *consumer) run(ctx context.Context) {
 	c.readers, c.wakeup = map[partitionKey]*partitionReader{}, make(chan struct{}, 1)
+	defer close(c.done)
 	defer func() {
 		if c.running.Wait(); c.brokers != nil {
 			c.brokers.Close()
 		}
 	}()
 	for ctx.Err() == nil {
-		err, interval := c.refreshReaders(ctx), refreshInterval
-		if ctx.Err() == nil {
+		err, interval := c.createClient(), refreshInterval
+		if err == nil && c.progress != nil {
+			err = c.refreshReaders(ctx)
+		}
+		if ctx.Err() == nil && c.progress != nil {
 			c.progress.recordOutcome(partitionKey{partition: noPartition}, err)
 		}
 		if err != nil {
@@ -73,16 +80,19 @@ func (c *consumer) run(ctx context.Context) {
 	}
 }
 
-// refreshReaders starts a reader for each partition that has none, and has unconsumed offsets in this shard.
-func (c *consumer) refreshReaders(ctx context.Context) (err error) {
-	if c.brokers == nil {
-		if c.settings, err = c.input.Table.ParseKafkaSettings(); err != nil {
-			return err
-		}
-		if c.brokers, err = newBrokerClient(c.settings); err != nil {
-			return err
-		}
+func (c *consumer) createClient() (err error) {
+	if c.hasClient.Load() {
+		return nil
 	}
+	if c.settings, err = c.input.Table.ParseKafkaSettings(); err == nil {
+		c.brokers, err = newBrokerClient(c.settings)
+	}
+	c.hasClient.Store(err == nil)
+	return err
+}
+
+// refreshReaders starts a reader for each partition that has none, and has unconsumed offsets in this shard.
+func (c *consumer) refreshReaders(ctx context.Context) error {
 	callContext, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	topics, err := c.brokers.describeTopics(callContext, c.settings.Topics)
@@ -95,7 +105,7 @@ func (c *consumer) refreshReaders(ctx context.Context) (err error) {
 	for key, reader := range c.readers {
 		savedOffsets[key] = reader.savedOffset.Load()
 	}
-	streams, err := c.input.Ingest.ReadStreams(callContext, c.target.Definition, c.node.Shard)
+	streams, err := c.input.Ingest.ReadStreams(callContext, c.target.Definition, c.service.config.Node.Shard)
 	if err != nil {
 		return fmt.Errorf("read the offsets of table %s: %w", ddl.GetName(c.target.Definition), err)
 	}
@@ -171,13 +181,16 @@ func makeStreamName(groupName string, partition partitionMetadata) string {
 }
 
 func (c *consumer) refreshReader(ctx context.Context, partition partitionMetadata, topic ddl.KafkaTopic, streams *stream.View, savedOffsets map[partitionKey]uint64) {
-	name, readable := makeStreamName(c.settings.GroupName, partition), schema.OffsetRange{To: stream.Unbounded}
+	name, startOffset := makeStreamName(c.settings.GroupName, partition), uint64(0)
 	if int(partition.partition) < len(topic.StartOffsets) {
-		readable.From = uint64(topic.StartOffsets[partition.partition])
+		startOffset = uint64(topic.StartOffsets[partition.partition])
 	}
 	var gap schema.OffsetRange
 	for _, candidate := range streams.ListGaps(name) {
-		if gap = candidate.Intersect(readable); !gap.IsEmpty() {
+		if gap = candidate; gap.From == 0 { // A later gap follows stored offsets. A start that was recorded again must not hide it.
+			gap.From = startOffset
+		}
+		if !gap.IsEmpty() {
 			break
 		}
 	}
@@ -191,7 +204,7 @@ func (c *consumer) refreshReader(ctx context.Context, partition partitionMetadat
 		c.progress.removePartition(partition.partitionKey)
 		return
 	}
-	reader := &partitionReader{consumer: c, partition: partition, gap: schema.StreamRange{Name: name, OffsetRange: gap}}
+	reader := &partitionReader{consumer: c, progress: c.progress, partition: partition, gap: schema.StreamRange{Name: name, OffsetRange: gap}}
 	if stream.GetPlacement(c.target.Definition.GetStreamCatalog(), name).SkippedTo < gap.From { // SKIP STREAM accepts a truncation.
 		reader.gap.Tag = streams.GetTag(name, gap.From)
 	}

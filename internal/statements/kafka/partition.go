@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,7 @@ func (e *pauseError) Error() string { return e.cause }
 // It decodes one batch while the one before is being committed.
 type partitionReader struct {
 	*consumer
+	progress  *viewProgress
 	partition partitionMetadata
 	// gap is the offsets that remain to be read, with the tag of the batch before them.
 	gap         schema.StreamRange
@@ -51,7 +53,9 @@ type partitionReader struct {
 	// fetchBytes is the size of the next fetch, and expectedBytes what it is likely to return.
 	fetchBytes, expectedBytes int
 	// suspects has a message that could not be stored. A batch ends before it, and then halves it.
-	suspects      schema.OffsetRange
+	suspects schema.OffsetRange
+	// backlog is the lag after the last batch, if that is worth a turn on another node.
+	backlog       uint64
 	pendingCommit chan error // Nil if no commit is in progress.
 }
 
@@ -61,17 +65,13 @@ func (r *partitionReader) run(ctx context.Context) {
 	if wasPaused := r.progress.beginPartition(key, r.gap, r.input.Table.IsStopped); wasPaused {
 		r.suspects = schema.OffsetRange{From: r.gap.From, To: r.gap.From + 1}
 	}
-	err := r.readGap(ctx)
-	if commitError := r.waitForCommit(); commitError != nil {
-		err = commitError
-	}
-	if err != nil && ctx.Err() == nil {
+	if err := r.readGap(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, errTurnFailed) {
 		failureDuration := r.progress.recordOutcome(key, err)
 		wait.Sleep(ctx, min(minimumRetryDelay+failureDuration/2, maximumRetryDelay))
 	}
 }
 
-func (r *partitionReader) readGap(ctx context.Context) (err error) {
+func (r *partitionReader) readGap(ctx context.Context) error {
 	if r.input.Table.IsStopped {
 		_, _, err := r.readLogBounds(ctx)
 		if err == nil {
@@ -83,32 +83,41 @@ func (r *partitionReader) readGap(ctx context.Context) (err error) {
 	if err := r.checkTruncation(ctx); err != nil {
 		return err
 	}
-	if r.transform, err = view.NewTransform(ctx, r.view, r.input.Table.Definition, r.input.Memory); err != nil {
+	if err := r.compileView(ctx); err != nil {
 		return err
 	}
 	defer r.transform.Release()
 	for !r.gap.IsEmpty() {
-		isCurrent, err := r.readBatch(ctx)
+		isCurrent, err := r.runTurn(ctx)
 		if errors.Is(err, kerr.OffsetOutOfRange) {
 			return r.explainMissingOffset(ctx)
 		}
-		if err == nil && isCurrent {
-			if err = r.waitForCommit(); err == nil {
-				wait.Sleep(ctx, r.getFlushDelay())
-				err = ctx.Err()
-			}
-		}
-		if err != nil {
+		if err != nil || isCurrent && !wait.Sleep(ctx, r.getFlushDelay()) {
 			return err
 		}
 	}
 	return nil
 }
 
+func (r *partitionReader) compileView(ctx context.Context) (err error) {
+	r.transform, err = view.NewTransform(ctx, r.view, r.input.Table.Definition, r.input.Memory)
+	return err
+}
+
+// readBatches runs one turn on this node, and waits for its commits. With stopsAtBacklog it ends once it has found a backlog.
+func (r *partitionReader) readBatches(ctx context.Context, stopsAtBacklog bool) (isCurrent bool, err error) {
+	for endTime := time.Now().Add(turnDuration); ; {
+		isCurrent, err = r.readBatch(ctx)
+		if isCurrent || err != nil || r.gap.IsEmpty() || time.Now().After(endTime) || stopsAtBacklog && r.backlog > 0 {
+			return isCurrent, cmp.Or(r.waitForCommit(), err)
+		}
+	}
+}
+
 // getFlushDelay makes the current partitions of a node fetch together, so that their inserts are combined. Nodes differ in phase.
 func (r *partitionReader) getFlushDelay() time.Duration {
 	interval := r.settings.FlushInterval
-	return interval - time.Duration((uint64(time.Now().UnixNano())+xxh3.HashString(r.node.Name)>>1)%uint64(interval))
+	return interval - time.Duration((uint64(time.Now().UnixNano())+xxh3.HashString(r.service.config.Node.Name)>>1)%uint64(interval))
 }
 
 func (r *partitionReader) selectOffsets() schema.OffsetRange {
@@ -131,7 +140,7 @@ func (r *partitionReader) readBatch(ctx context.Context) (isCurrent bool, err er
 	if err != nil || fetched.IsEmpty() {
 		admission.Release()
 		if err == nil {
-			r.expectedBytes = 1
+			r.expectedBytes, r.backlog = 1, 0
 			if err = r.waitForCommit(); err == nil {
 				r.progress.recordBatch(r.partition.partitionKey, fetched, batchCounts{})
 			}
@@ -158,7 +167,7 @@ func (r *partitionReader) readBatch(ctx context.Context) (isCurrent bool, err er
 	go func(result chan<- error) {
 		saved, err := insert.Commit(ctx)
 		if err == nil {
-			counts.rowCount = saved.RowCount
+			counts.rowCount, counts.commitCount = saved.RowCount, 1
 			r.savedOffset.Store(fetched.To)
 			r.progress.recordBatch(r.partition.partitionKey, fetched, counts)
 		}
@@ -170,6 +179,9 @@ func (r *partitionReader) readBatch(ctx context.Context) (isCurrent bool, err er
 // advance sizes the next fetch by the part of this one that was used.
 func (r *partitionReader) advance(fetched *fetchedRange, counts batchCounts) {
 	r.gap.From, r.gap.Tag = fetched.To, fetched.tag
+	if r.backlog = fetched.endOffset - min(fetched.To, fetched.endOffset); r.backlog < backlogBatchCount*(fetched.To-fetched.From) || r.gap.From < r.suspects.To {
+		r.backlog = 0
+	}
 	growth := min(4, float64(r.settings.MaxMessageCount)/float64(max(counts.messageCount, 1)), maximumBatchValueBytes/float64(max(counts.sizeBytes, 1)))
 	r.fetchBytes = min(max(int(growth*float64(fetched.wireBytes)), firstFetchBytes), maximumFetchBytes)
 	if r.expectedBytes = max(fetched.wireBytes, counts.sizeBytes/4); fetched.To < fetched.endOffset {
@@ -188,7 +200,7 @@ func (r *partitionReader) waitForCommit() error {
 
 // isolateBadMessage shortens the next batch, so that the messages before the bad one are stored. It pauses once that is the first.
 func (r *partitionReader) isolateBadMessage(bad *badMessageError) error {
-	if r.suspects = bad.suspects; r.suspects.To > r.gap.From+1 {
+	if r.suspects, r.backlog = bad.suspects, 0; r.suspects.To > r.gap.From+1 {
 		return nil
 	}
 	alternative := "Change the view or the target so that it is accepted"
@@ -204,7 +216,7 @@ func (r *partitionReader) isolateBadMessage(bad *badMessageError) error {
 // isolateDamagedBatch is isolateBadMessage for a batch of a producer.
 func (r *partitionReader) isolateDamagedBatch(damaged *damagedBatchError) error {
 	if damaged.offset > r.gap.From {
-		r.suspects = schema.OffsetRange{From: damaged.offset, To: damaged.endOffset}
+		r.suspects, r.backlog = schema.OffsetRange{From: damaged.offset, To: damaged.endOffset}, 0
 		return nil
 	}
 	return &pauseError{cause: damaged.Error(), action: fmt.Sprintf("To give it up, run %s.", r.formatSkip(min(damaged.endOffset, r.gap.To)))}

@@ -130,7 +130,7 @@ func (v *viewProgress) recordBatch(key partitionKey, fetched *fetchedRange, coun
 		if fetched.IsEmpty() {
 			p.EndOffset, p.LastPollTime = fetched.endOffset, now
 		} else {
-			p.CommitCount, p.LastCommitTime = p.CommitCount+1, now
+			p.CommitCount, p.LastCommitTime = p.CommitCount+counts.commitCount, now
 		}
 		p.MessageCount, p.EmptyCount = p.MessageCount+counts.messageCount, p.EmptyCount+counts.emptyCount
 		p.BadCount, p.RowCount = p.BadCount+counts.badCount, p.RowCount+counts.rowCount

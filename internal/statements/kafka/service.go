@@ -3,9 +3,10 @@
 // Each partition of a topic is a stream of the view's target, so its offsets commit in the entry that has its rows. That alone makes
 // the result exact: this package keeps no durable state, joins no consumer group, and can stop or run twice at any moment.
 //
-//	service.go    runs a consumer for each view whose target this node leads
-//	consumer.go   finds the partitions that have unconsumed offsets in this shard
+//	service.go    runs a consumer for each view
+//	consumer.go   on the leader of a shard, finds the partitions that have unconsumed offsets in this shard
 //	partition.go  reads one of them into inserts, until its first error
+//	turns.go      shares a backlog with the followers
 //	batch.go      turns messages into the rows of an insert
 //	fetch.go      reads a range of offsets
 //	records.go    finds its committed messages
@@ -27,6 +28,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/view"
 )
@@ -37,7 +39,10 @@ const reconcileInterval = 100 * time.Millisecond
 // Config holds the dependencies of a Service.
 type Config struct {
 	view.Services
-	Node topology.Node
+	Topology   *topology.Topology
+	Node       topology.Node
+	PeerClient *peer.Client
+	PeerServer *peer.Server // New registers the handler of turns.
 	// IsLeader reports whether this node leads its shard's group of a table.
 	IsLeader func(tableUUID string) bool
 	Logger   *slog.Logger
@@ -46,91 +51,90 @@ type Config struct {
 // Service runs the consumers of one node. It is safe for concurrent use.
 type Service struct {
 	config Config
-	mutex  sync.Mutex
-	// progresses has an element for each view that this node consumes, by UUID. It outlives a restart of the consumer.
+	turns  turnScheduler
+	// Only Run changes the maps, under the mutex. Their key is the UUID of a view.
+	mutex     sync.Mutex
+	consumers map[string]*consumer
+	// progresses has the views whose target this node leads. An element outlives a restart of its consumer.
 	progresses map[string]*viewProgress
 }
 
 // New returns a service. It starts no goroutine.
 func New(config Config) *Service {
-	return &Service{config: config, progresses: map[string]*viewProgress{}}
-}
-
-// runningConsumer is a consumer and the means to stop it.
-type runningConsumer struct {
-	*consumer
-	cancel context.CancelFunc
-	done   chan struct{}
-}
-
-func (r runningConsumer) stop() {
-	r.cancel()
-	<-r.done
+	s := &Service{config: config, consumers: map[string]*consumer{}, progresses: map[string]*viewProgress{}}
+	s.turns.replicas = []*replicaLoad{{name: config.Node.Name}}
+	for _, node := range config.Topology.GetReplicas(config.Node.Shard) {
+		if node.Name != config.Node.Name {
+			s.turns.replicas = append(s.turns.replicas, &replicaLoad{name: node.Name})
+		}
+	}
+	turnMethod.Handle(config.PeerServer, s.handleTurn)
+	return s
 }
 
 // Run consumes until ctx ends.
 func (s *Service) Run(ctx context.Context) {
-	running := map[string]runningConsumer{}
+	defer s.stopConsumers(func(*consumer) bool { return true })
 	var state *ddl.State
 	var views []*schema.Table
 	for wait.Sleep(ctx, reconcileInterval) {
 		if current := s.config.Catalog.GetState(); current != state {
-			state, views = current, listKafkaViews(current)
-			for uuid, consumer := range running {
-				if !consumer.isCurrent(state) {
-					consumer.stop()
-					delete(running, uuid)
-				}
-			}
+			state, views = current, s.listKafkaViews(current)
+			s.stopConsumers(func(c *consumer) bool { return !c.isCurrent(state) })
 		}
-		led := map[string]*schema.Table{}
+		isLed := map[string]bool{}
 		for _, definition := range views {
-			if s.config.IsLeader(definition.View.TargetUUID) {
-				led[definition.UUID] = definition
-			}
+			isLed[definition.UUID] = s.config.IsLeader(definition.View.TargetUUID)
 		}
-		s.reconcileConsumers(ctx, state, running, led)
+		s.stopConsumers(func(c *consumer) bool { return isLed[c.view.UUID] != (c.progress != nil) })
+		s.startConsumers(ctx, state, views, isLed)
 	}
-	s.reconcileConsumers(ctx, state, running, nil)
 }
 
-func listKafkaViews(state *ddl.State) (views []*schema.Table) {
+// listKafkaViews returns those whose target has this node's shard.
+func (s *Service) listKafkaViews(state *ddl.State) (views []*schema.Table) {
 	for _, table := range state.ListTables() {
 		if table.Definition.Engine == schema.KafkaEngine {
 			views = append(views, state.ListViewsFrom(table.Definition.UUID)...)
 		}
 	}
-	return views
+	return slices.DeleteFunc(views, func(view *schema.Table) bool {
+		return !state.FindTableByUUID(view.View.TargetUUID).HasGroup(s.config.Node.Shard)
+	})
 }
 
-// reconcileConsumers leaves running with one consumer for each of views.
-func (s *Service) reconcileConsumers(ctx context.Context, state *ddl.State, running map[string]runningConsumer, views map[string]*schema.Table) {
-	for uuid, consumer := range running {
-		if views[uuid] == nil {
-			consumer.stop()
-			delete(running, uuid)
+func (s *Service) stopConsumers(isSelected func(*consumer) bool) {
+	for uuid, c := range s.consumers {
+		if isSelected(c) {
+			c.cancel()
+			<-c.done
+			s.mutex.Lock()
+			delete(s.consumers, uuid)
+			s.mutex.Unlock()
 		}
 	}
+}
+
+// startConsumers gives each of views a consumer.
+func (s *Service) startConsumers(ctx context.Context, state *ddl.State, views []*schema.Table, isLed map[string]bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	maps.DeleteFunc(s.progresses, func(uuid string, _ *viewProgress) bool { return views[uuid] == nil })
-	for uuid, definition := range views {
-		if _, isRunning := running[uuid]; isRunning {
+	maps.DeleteFunc(s.progresses, func(uuid string, _ *viewProgress) bool { return !isLed[uuid] })
+	for _, definition := range views {
+		uuid := definition.UUID
+		if s.consumers[uuid] != nil {
 			continue
 		}
 		input := s.config.NewInput(state, definition.View.SourceUUID)
-		if s.progresses[uuid] == nil {
+		if isLed[uuid] && s.progresses[uuid] == nil {
 			s.progresses[uuid] = newViewProgress(input.Table.Definition, definition, s.config.Logger)
 		}
 		consumerContext, cancel := context.WithCancel(ctx)
-		started := runningConsumer{cancel: cancel, done: make(chan struct{}), consumer: &consumer{
-			node: s.config.Node, input: input, view: definition, target: state.FindTableByUUID(definition.View.TargetUUID), progress: s.progresses[uuid],
-		}}
-		running[uuid] = started
-		go func() {
-			defer close(started.done)
-			started.run(consumerContext)
-		}()
+		s.consumers[uuid] = &consumer{
+			service: s, input: input, view: definition, target: state.FindTableByUUID(definition.View.TargetUUID), progress: s.progresses[uuid],
+			cancel: cancel, done: make(chan struct{}),
+		}
+		go s.consumers[uuid].run(consumerContext)
 	}
 }
 

@@ -29,11 +29,14 @@ type KafkaStatus struct {
 func (e *evaluator) evaluateKafka() {
 	views := map[string][]kafka.Status{}
 	for _, node := range e.topology.ListNodes() {
+		isReported := map[[2]string]bool{} // All partitions of a broker fail alike.
 		for _, status := range e.reports[node.Name].Kafka {
 			views[status.View] = append(views[status.View], status)
-			if status.State != kafka.StatePaused && status.FailureDuration < kafka.LastingFailureDuration {
+			key := [2]string{status.View, status.Error}
+			if status.State != kafka.StatePaused && (status.FailureDuration < kafka.LastingFailureDuration || isReported[key]) {
 				continue
 			}
+			isReported[key] = true
 			subject := "the Kafka consumer"
 			if status.Partition >= 0 {
 				subject = fmt.Sprintf("partition %d of the topic %s", status.Partition, status.Topic)
