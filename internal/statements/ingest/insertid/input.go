@@ -6,11 +6,13 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"lodestone.example/lodestone.git/internal/format"
 	"lodestone.example/lodestone.git/internal/format/nativeblock"
+	"lodestone.example/lodestone.git/internal/foundation/bufferstack"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/identity"
@@ -113,6 +115,10 @@ func (s *Input) HashStream(formatName string, data io.Reader, options *format.Re
 	return io.TeeReader(data, s.hasher)
 }
 
+const maxKeptBlockBytes = 16 << 20
+
+var blockBuffers = bufferstack.Stack[[]byte]{IdleTimeout: 5 * time.Second}
+
 // HashBlock is HashStream for a block of the native protocol.
 func (s *Input) HashBlock(fields []column.Field, block *column.Block) {
 	if !s.hashesInput() || s.Columns != nil {
@@ -121,7 +127,12 @@ func (s *Input) HashBlock(fields []column.Field, block *column.Block) {
 	if s.hasher == nil {
 		s.hasher, s.description = newStreamHasher(s.newSecureHash()), s.describeSuppliedKinds()
 	}
-	_, _ = s.hasher.Write(nativeblock.Append(nil, fields, block, nativeblock.Options{})) // A hasher never fails.
+	buffer := blockBuffers.Get()
+	*buffer = nativeblock.Append((*buffer)[:0], fields, block, nativeblock.Options{})
+	_, _ = s.hasher.Write(*buffer) // A hasher never fails.
+	if cap(*buffer) <= maxKeptBlockBytes {
+		blockBuffers.Put(buffer)
+	}
 }
 
 // describeSuppliedKinds returns the part of the hashed text that says whether the field of a MATERIALIZED column is stored.
