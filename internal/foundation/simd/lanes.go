@@ -3,12 +3,17 @@ package simd
 // FindBounds returns the smallest and the largest of values, which must not be empty.
 func FindBounds[T Integer](values []T) (minimum, maximum T) {
 	minimum, maximum = values[0], values[0]
-	if HasAVX512 && len(values) > 16 {
+	if HasAVX2 && len(values) > 16 && len(values)*getSize[T]() >= avx2Bytes {
 		var signBits uint64 // Inverting them gives signed values the order of unsigned ones.
 		if laneBits := 8 * getSize[T](); ^T(0) < 0 {
 			signBits = ^uint64(0) / (^uint64(0) >> (64 - laneBits)) << (laneBits - 1)
 		}
-		low, high := findBoundsAVX512(getBytes(values), signBits, getSize[T]())
+		var low, high uint64
+		if HasAVX512 {
+			low, high = findBoundsAVX512(getBytes(values), signBits, getSize[T]())
+		} else {
+			low, high = findBoundsAVX2(getBytes(values), signBits, getSize[T]())
+		}
 		return T(low ^ signBits), T(high ^ signBits)
 	}
 	// Two pairs of accumulators halve the dependency chains.
@@ -32,6 +37,10 @@ func Add[T Unsigned](output, input []T, addend T) {
 		addAVX512(getBytes(output), getBytes(input), RepeatLanes(addend), getSize[T]())
 		return
 	}
+	if count := countAVX2Values[T](len(input)); count > 0 {
+		addAVX2(getBytes(output[:count]), getBytes(input), RepeatLanes(addend), getSize[T]())
+		output, input = output[count:], input[count:]
+	}
 	for index, value := range input {
 		output[index] = value + addend
 	}
@@ -45,6 +54,10 @@ func ComputeDeltas[T Unsigned](output, input []T, addend T) {
 		computeDeltasAVX512(getBytes(output), getBytes(input), RepeatLanes(addend), getSize[T]())
 		return
 	}
+	if count := countAVX2Values[T](len(rest)); count > 0 {
+		computeDeltasAVX2(getBytes(output[:count]), getBytes(input), RepeatLanes(addend), getSize[T]())
+		output, previous, rest = output[count:], input[count], rest[count:]
+	}
 	for index, value := range rest {
 		output[index], previous = value-previous+addend, value
 	}
@@ -55,6 +68,10 @@ func AccumulateDeltas[T Unsigned](values []T, start, addend T) {
 	if HasAVX512 && getSize[T]() >= 4 {
 		accumulateDeltasAVX512(getBytes(values), RepeatLanes(start), RepeatLanes(addend), getSize[T]())
 		return
+	}
+	if count := countAVX2Values[T](len(values)); count > 0 && getSize[T]() >= 4 {
+		accumulateDeltasAVX2(getBytes(values[:count]), RepeatLanes(start), RepeatLanes(addend), getSize[T]())
+		start, values = values[count-1], values[count:]
 	}
 	for index, delta := range values {
 		start += delta + addend
@@ -80,6 +97,10 @@ func WidenBytes(output []uint32, input []byte) {
 		widenBytesAVX512(output, input)
 		return
 	}
+	if count := countAVX2Values[uint32](len(input)); count > 0 {
+		widenBytesAVX2(output[:count], input)
+		output, input = output[count:], input[count:]
+	}
 	for index, value := range input {
 		output[index] = uint32(value)
 	}
@@ -91,6 +112,9 @@ func Clamp(values, excesses []uint32, limit uint32) (count int) {
 	excesses = excesses[:len(values)]
 	if HasAVX512 {
 		return clampAVX512(values, excesses, limit)
+	}
+	if wholeCount := countAVX2Values[uint32](len(values)); wholeCount > 0 {
+		count, values = clampAVX2(values[:wholeCount], excesses, limit), values[wholeCount:]
 	}
 	for index, value := range values {
 		values[index], excesses[count] = min(value, limit), value-limit
@@ -109,9 +133,13 @@ func FindRuns[T Unsigned](runValues []T, runEnds []uint16, values []T) int {
 		runValues[last], runEnds[last] = values[len(values)-1], uint16(len(values))
 		return last + 1
 	}
-	for index, value := range values {
+	start := 0
+	if count := countAVX2Values[T](len(values) - 1); count > 0 && getSize[T]() == 4 {
+		last, start, previous = findRunsAVX2(getBytes(runValues), runEnds[:count], getBytes(values)), count, values[count]
+	}
+	for index, value := range values[start:] {
 		last += convertBool(value != previous)
-		runValues[last], runEnds[last], previous = value, uint16(index+1), value
+		runValues[last], runEnds[last], previous = value, uint16(start+index+1), value
 	}
 	return last + 1
 }
@@ -119,9 +147,14 @@ func FindRuns[T Unsigned](runValues []T, runEnds []uint16, values []T) int {
 // ShiftIn sets words[i] to words[i]<<bitCount | (uint64(values[i]) - minimum) ^ flip. bitCount is taken modulo 64.
 func ShiftIn[T Integer](words []uint64, values []T, minimum, flip uint64, bitCount int) {
 	values = values[:len(words)]
-	if isUnsigned := ^T(0) > 0; HasAVX512 && (isUnsigned || getSize[T]() == 8) {
+	isZeroExtended := ^T(0) > 0 || getSize[T]() == 8
+	if HasAVX512 && isZeroExtended {
 		shiftInAVX512(words, getBytes(values), minimum, flip, bitCount&63, getSize[T]())
 		return
+	}
+	if count := countAVX2Values[uint64](len(words)); count > 0 && isZeroExtended {
+		shiftInAVX2(words[:count], getBytes(values), minimum, flip, bitCount&63, getSize[T]())
+		words, values = words[count:], values[count:]
 	}
 	for index, value := range values {
 		words[index] = words[index]<<(bitCount&63) | ((uint64(value) - minimum) ^ flip)

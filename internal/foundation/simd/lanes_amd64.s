@@ -1,26 +1,12 @@
 #include "textflag.h"
 #include "loop_amd64.h"
 
-// SELECT_LANES continues if BX is 1, and otherwise jumps to the label for lanes of BX bytes.
-#define SELECT_LANES \
-	CMPQ BX, $4; \
-	JEQ  lanes4; \
-	JGT  lanes8; \
-	CMPQ BX, $2; \
-	JEQ  lanes2
-
 // Z0 has the minimums, and Z1 the maximums. Lanes outside the mask keep earlier values in Z2.
 #define BOUNDS_STEP(MIN, MAX) \
 	VMOVDQU8 (SI)(AX*1), K1, Z2; \
 	VPXORQ   Z2, Z4, Z3;         \
 	MIN      Z3, Z0, Z0;         \
 	MAX      Z3, Z1, Z1
-
-#define FOLD_BOUNDS(MIN, MAX, byteCount) \
-	VPSRLDQ $byteCount, X0, X2; \
-	VPSRLDQ $byteCount, X1, X3; \
-	MIN     X2, X0, X0;         \
-	MAX     X3, X1, X1
 
 // FIND_BOUNDS reduces the values to the low 8 bytes of X0 and X1.
 #define FIND_BOUNDS(BROADCAST, MIN, MAX, loop, tail) \

@@ -1,8 +1,8 @@
 // Package simd has loops over slices of integers and strings, each with a portable version and one in assembly.
 //
 // The processor's features choose the version at run time; GODEBUG=cpu.avx2=off selects the portable ones. The assembly
-// checks nothing that its Go caller can check, and touches no byte outside its slices: the last vector of a loop is
-// loaded and stored under a mask.
+// checks nothing that its Go caller can check, and touches no byte outside its slices: with AVX-512 the last vector
+// of a loop is loaded and stored under a mask.
 //
 // On other architectures, HasAVX2 and HasAVX512 are the constant false, so no call to the assembly is compiled.
 package simd

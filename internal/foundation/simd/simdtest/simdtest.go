@@ -46,9 +46,11 @@ func CompareVersions(t testing.TB, compute func(memory *Memory) any) {
 	}()
 	var expected any
 	RunPortable(func() { expected = compute(memory) })
-	for _, memory.isStartGuarded = range []bool{false, true} {
-		if actual := compute(memory); !reflect.DeepEqual(actual, expected) {
-			t.Fatalf("the assembly returned\n%v, expected\n%v", actual, expected)
+	runEachVersion(func() {
+		for _, memory.isStartGuarded = range []bool{false, true} {
+			if actual := compute(memory); !reflect.DeepEqual(actual, expected) {
+				t.Fatalf("the assembly returned\n%v, expected\n%v", actual, expected)
+			}
 		}
-	}
+	})
 }
