@@ -40,14 +40,11 @@ func (b *queryBenchmark) run(ctx context.Context, env environment) error {
 	if min(b.rowCount, b.repeatCount, slices.Min(b.threadCounts)) < 1 {
 		return errors.New("--rows, --repeats and --threads must be at least 1")
 	}
-	s, err := startSystems(ctx, env, min(slices.Max(b.threadCounts), runtime.NumCPU()))
+	s, err := startLoadedSystems(ctx, env, min(slices.Max(b.threadCounts), runtime.NumCPU()), b.rowCount, b.insertRows)
 	if err != nil {
 		return err
 	}
 	defer s.stop()
-	if err := s.loadData(ctx, b.rowCount, func() error { return b.insertRows(ctx, s, env.seed) }); err != nil {
-		return err
-	}
 	var failures []error
 	for _, threadCount := range b.threadCounts {
 		if err := s.configureClickHouse(fmt.Sprint("max_threads = ", threadCount)); err != nil {
@@ -111,6 +108,19 @@ func (s *systems) timeQuery(ctx context.Context, query benchmarkQuery, threadCou
 		}
 	}
 	return lodestone, clickHouse, nil
+}
+
+// startLoadedSystems is startSystems and then loadData.
+func startLoadedSystems(ctx context.Context, env environment, threadCount, rowCount int, insertRows func(context.Context, *systems, uint64) error) (*systems, error) {
+	s, err := startSystems(ctx, env, threadCount)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.loadData(ctx, rowCount, func() error { return insertRows(ctx, s, env.seed) }); err != nil {
+		s.stop()
+		return nil, err
+	}
+	return s, nil
 }
 
 // loadData calls insertRows, unless both systems already hold rowCount rows.

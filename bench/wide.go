@@ -66,14 +66,11 @@ func (b *wideBenchmark) run(ctx context.Context, env environment) error {
 	if min(b.rowCount, b.repeatCount) < 1 || slices.ContainsFunc(b.setNames, func(name string) bool { return sets[name] == nil }) {
 		return errors.New("--rows and --repeats must be at least 1, and --sets accepts tuning and held-out")
 	}
-	s, err := startSystems(ctx, env, runtime.NumCPU())
+	s, err := startLoadedSystems(ctx, env, runtime.NumCPU(), b.rowCount, b.insertRows)
 	if err != nil {
 		return err
 	}
 	defer s.stop()
-	if err := s.loadData(ctx, b.rowCount, func() error { return b.insertRows(ctx, s, env.seed) }); err != nil {
-		return err
-	}
 	var failures []error
 	for _, setName := range b.setNames {
 		table := startTable(26, "Query, "+setName, "Lodestone CPU ms", "ClickHouse CPU ms", "CPU ratio", "Time ratio")
