@@ -33,8 +33,32 @@ The first handshakes delayed the answers beyond 400 ms, so the coordinator start
 
 **Cost.** With 333 shards, a frozen replica delays the first query by 1.1 s instead of 0.4 s.
 
-**Open.** A node's first query still needs a handshake for each shard, so a load balancer that spreads rare queries over 999 nodes always pays for them.
-A cancelled stream still closes its connection.
+### Relays for queries
+
+A node's first query still needed a handshake for each shard, and a load balancer that spreads rare queries over 999 nodes always pays for them.
+Real processes with TLS shared four cores of a busy machine, and ran the two dashboard queries on almost no rows. CPU milliseconds for each query, from one run of 24 coordinators:
+
+| Shards | Coordinator: first query | Its next one | All nodes: first query | Its next one |
+| --- | ---: | ---: | ---: | ---: |
+| 10 | 22 | 6 | 82 | 42 |
+| 40 | 80 | 11 | 253 | 105 |
+| 48 | 127 | 17 | 392 | 170 |
+| 49, through relays | 37 | 9 | 321 | 147 |
+
+So a shard costs its coordinator 2 to 2.6 ms without a connection, and 0.3 ms with one. At 333 shards that is 0.7 to 0.9 CPU-seconds on one node. The shard's own 3 ms are spread
+over its three machines: compilation and pruning, the confirmation by both followers, and waking threads. I had suspected those, and left them alone.
+
+| Option | Outcome |
+| --- | --- |
+| Keep connections to all shards open | Rejected: their count grows with the square of the nodes. |
+| A cheaper handshake, without the post-quantum key exchange | Not tried: it would weaken TLS, and the cost would still grow with the shards. |
+| Fixed relays, which are always connected | Rejected: each would take part in a third of all queries. |
+| **√n relays, which each shard chooses differently** | Chosen. A node calls at most 2√n others, and every query connects √n relays to their groups. |
+
+A relay coordinates its group with the usual failover. If it fails, or a shard has large states, the coordinator reads that group directly, so errors and the exchange need no
+second form. `TestRelaysBoundCallsOfCoordinator` counts 9 calls of the coordinator at 100 shards.
+
+**Open.** Streamed rows, subqueries that run during planning, and tables with several references are read directly. A cancelled stream still closes its connection.
 
 ## Start and idle time
 

@@ -1,7 +1,7 @@
 # Porting the analytical queries of 4651145
 
 Reports need running totals, subtotals, attribution and JSON fields. [The shelved entry](unreleased/analytical-queries.md) has the designs.
-They were ported without spilling, `sumMap` and `windowFunnel`.
+They were ported without [spilling](query-spilling.md), which followed, `sumMap` and `windowFunnel`.
 
 ## What merged cleanly and was wrong
 

@@ -157,6 +157,10 @@ func (a *attempt) readRemote(deliveredHashes []uint64) error {
 		if failure := message.Failure; failure != nil {
 			return errcode.NewPermanent(failure.Code, "%s", failure.Message)
 		}
+		if message.IsPreempted {
+			_ = stream.Finish()
+			return operator.ErrPreempted
+		}
 		if message.Offer != nil {
 			accepted, err := a.acceptOffer(*message.Offer)
 			if err == nil {

@@ -33,6 +33,7 @@ func (c *testCluster) interceptBuckets(intercept func(node *testNode) error) {
 }
 
 func TestExchangeMatchesCoordinator(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	node, _ := startSpillingCluster(t, 3)
 	var bucketCount atomic.Int64
@@ -70,6 +71,7 @@ func TestExchangeMatchesCoordinator(t *testing.T) {
 }
 
 func TestExchangeKeepsRowsBeforeLimit(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	node, _ := startSpillingCluster(t, 2)
 	for _, clause := range []string{"", "ORDER BY id"} {
@@ -85,6 +87,7 @@ func TestExchangeKeepsRowsBeforeLimit(t *testing.T) {
 
 // The groups exceed the disk budget of any one node, which fails before the upgrade is finalized.
 func TestExchangeSharesDisksAfterFinalization(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	c := startCluster(t, 8)
 	c.createTable(visitsTable)
@@ -126,6 +129,7 @@ func TestExchangeSurvivesLostNode(t *testing.T) {
 }
 
 func TestExchangeReportsRepeatedLoss(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	node, _ := startSpillingCluster(t, 2)
 	node.cluster.interceptBuckets(func(holder *testNode) error {

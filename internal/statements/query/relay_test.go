@@ -25,6 +25,7 @@ func startRelayCluster(t *testing.T) *testCluster {
 }
 
 func TestRelaysReplaceFailedNodes(t *testing.T) {
+	skipIfShort(t)
 	c := startRelayCluster(t)
 	c.checkItemQueries(false)
 	c.nodes["s2r1"].setIntercept(c.removeLastFile)
@@ -63,6 +64,7 @@ func TestRelaysKeepErrorsAndLimits(t *testing.T) {
 }
 
 func TestLargeStatesBypassRelays(t *testing.T) {
+	skipIfShort(t)
 	c := startRelayCluster(t)
 	var snapshotCount atomic.Int64
 	for _, node := range c.nodes {

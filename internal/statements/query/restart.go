@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -12,9 +13,10 @@ import (
 // This file starts a statement again if others took its memory or it lost a node of its exchange, and the client has seen nothing.
 
 const (
+	// maximumMemoryRestarts does not count preemptions, which end with the last older statement.
 	maximumMemoryRestarts   = 10
 	maximumExchangeRestarts = 2
-	// The delay of a restart doubles from firstRestartDelay. It matters only if no older statement holds the memory.
+	// The delay of the other restarts for memory doubles from firstRestartDelay.
 	firstRestartDelay = 5 * time.Millisecond
 	// The first restart claims one in firstClaimShare bytes of the limit of each node, and each further one twice as much.
 	firstClaimShare = 4
@@ -23,7 +25,7 @@ const (
 // runWithRestarts calls run with a new execution until it succeeds or cannot be repeated. It returns the last execution.
 func (e *Executor) runWithRestarts(ctx context.Context, request Request, run func(context.Context, *execution) error) (*execution, error) {
 	s := newSession(request)
-	for exchangeRestartCount := 0; ; {
+	for delayCount, exchangeRestartCount := 0, 0; ; {
 		startTime := time.Now()
 		x, err := e.runExecution(ctx, s, request.Progress, run)
 		switch {
@@ -31,11 +33,13 @@ func (e *Executor) runWithRestarts(ctx context.Context, request Request, run fun
 			return x, err
 		case s.MemoryRestartCount > 0 && time.Since(startTime) >= e.timing.admissionTimeout:
 			return x, err
-		case errcode.Is(err, errcode.MemoryLimitExceeded) && s.MemoryRestartCount < maximumMemoryRestarts:
-			if !wait.Sleep(ctx, firstRestartDelay<<s.MemoryRestartCount) {
+		case errors.Is(err, operator.ErrPreempted):
+			s.MemoryRestartCount++
+		case errcode.Is(err, errcode.MemoryLimitExceeded) && delayCount < maximumMemoryRestarts:
+			if !wait.Sleep(ctx, firstRestartDelay<<delayCount) {
 				return x, context.Cause(ctx)
 			}
-			s.MemoryRestartCount++
+			s.MemoryRestartCount, delayCount = s.MemoryRestartCount+1, delayCount+1
 		case errcode.Is(err, errcode.Aborted) && exchangeRestartCount < maximumExchangeRestarts:
 			exchangeRestartCount++
 		default:

@@ -14,6 +14,7 @@ import (
 
 // Each query needs about half of the memory of every node, cannot spill, and has another coordinator than the previous one.
 func TestLargeQueriesWaitForMemoryAcrossNodes(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.createTable(itemsTable)
@@ -86,4 +87,14 @@ func TestOlderQueryPreemptsYoungerOne(t *testing.T) {
 	if actual, _, err := node.runFormatted(largeSetQuery, "TSV"); actual != "5\n" || err != nil || preempted.Err() == nil {
 		t.Errorf("result %q, error %v, preemption %v; expected 5 after a preemption", actual, err, preempted.Err())
 	}
+}
+
+// The buffers of the HTTP interface belong to no statement.
+func TestQueryFailsIfNoStatementHoldsMemory(t *testing.T) {
+	t.Parallel()
+	node := startCluster(t, 1).nodes["s1r1"]
+	node.executor.memory = operator.NewMemory(nil, "the node", 64<<20)
+	require.NoError(t, node.executor.memory.NewReservation().Reserve(64<<20))
+	_, _, err := node.runFormatted("SELECT uniqExact(number) FROM numbers(1000)", "TSV")
+	checkError(t, err, errcode.MemoryLimitExceeded, "the node")
 }

@@ -49,6 +49,12 @@ func (n *testNode) attachDisk(spareBytes int64) *operator.Disk {
 	return disk
 }
 
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
+}
+
 // startSpillingCluster returns the coordinator of a cluster with the table visits, and its disk.
 func startSpillingCluster(t *testing.T, shardCount int) (*testNode, *operator.Disk) {
 	c := startCluster(t, shardCount)
@@ -79,6 +85,7 @@ func checkSpilledResults(t *testing.T, node *testNode, disk *operator.Disk, text
 }
 
 func TestSpilledAggregationMatchesMemory(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	node, disk := startSpillingCluster(t, 3)
 	const multiplied = " FROM visits ARRAY JOIN [id, id + 1000000, id + 2000000, user] AS event"
@@ -99,6 +106,7 @@ func TestSpilledAggregationMatchesMemory(t *testing.T) {
 }
 
 func TestSpilledSortMatchesMemory(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	node, disk := startSpillingCluster(t, 2)
 	checkSpilledResults(t, node, disk,
@@ -112,6 +120,7 @@ func TestSpilledSortMatchesMemory(t *testing.T) {
 }
 
 func TestSpilledDistinctMatchesMemory(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	node, disk := startSpillingCluster(t, 2)
 	checkSpilledResults(t, node, disk,
@@ -123,6 +132,7 @@ func TestSpilledDistinctMatchesMemory(t *testing.T) {
 }
 
 func TestSpillingStaysWithinDiskBudget(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	node := startCluster(t, 1).nodes["s1r1"]
 	for _, text := range []string{"SELECT uniqExact(number) FROM system.numbers", "SELECT number FROM system.numbers ORDER BY number"} {
@@ -146,6 +156,7 @@ func TestSpillingStaysWithinDiskBudget(t *testing.T) {
 }
 
 func TestInterruptedQueryReleasesTemporaryFiles(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	node := startCluster(t, 1).nodes["s1r1"]
 	disk := node.attachDisk(1 << 40)
@@ -168,6 +179,7 @@ func TestInterruptedQueryReleasesTemporaryFiles(t *testing.T) {
 
 // Each first replica spills, and then fails at its last part.
 func TestSpilledStatesOfFailedReplicaAreDiscarded(t *testing.T) {
+	skipIfShort(t)
 	c := startItemCluster(t)
 	const text = "SELECT count(), uniqExact(event) FROM items ARRAY JOIN range(value * 10, value * 10 + 10) AS event" + smallMemory
 	var failingDisks []*operator.Disk
@@ -189,6 +201,7 @@ func TestSpilledStatesOfFailedReplicaAreDiscarded(t *testing.T) {
 }
 
 func TestSpilledJoinMatchesMemory(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	node, disk := startSpillingCluster(t, 2)
 	const (
@@ -212,6 +225,7 @@ func TestSpilledJoinMatchesMemory(t *testing.T) {
 }
 
 func TestJoinWithLargeRightSideSendsLeftSideToShards(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	node, disk := startSpillingCluster(t, 2)
 	for _, kind := range []string{"INNER", "LEFT", "RIGHT", "FULL"} {
@@ -227,6 +241,7 @@ func TestJoinWithLargeRightSideSendsLeftSideToShards(t *testing.T) {
 }
 
 func TestConcurrentLargeQueriesShareNodeMemory(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	node := startCluster(t, 1).nodes["s1r1"]
 	node.executor.memory = operator.NewMemory(nil, "the node", 80<<20)

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -40,6 +41,8 @@ type report struct {
 	IsLast bool
 	// Failure, in the last report, is an error of the statement, which another replica must not be asked to repeat.
 	Failure *statementFailure
+	// IsPreempted, in the last report, stands for operator.ErrPreempted. Only a session with CanRestart gets it.
+	IsPreempted bool `cbor:",omitempty"`
 }
 
 type statementFailure struct {
@@ -168,6 +171,8 @@ func (e *Executor) serveFragment(ctx context.Context, f *fragment, stream *peer.
 		return statistics
 	}
 	switch err := e.config.RunFragment(ctx, description, run); {
+	case errors.Is(err, operator.ErrPreempted) && s.CanRestart:
+		return r.send(report{IsLast: true, IsPreempted: true}, nil)
 	case errcode.IsPermanent(err):
 		return r.send(report{IsLast: true, Failure: &statementFailure{Code: errcode.Get(err), Message: err.Error()}}, nil)
 	case err != nil:

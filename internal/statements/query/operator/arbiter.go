@@ -148,6 +148,8 @@ func (m *Memory) preemptAccounts(requester *account, extraBytes int64) (isReleas
 				return isReleasePending, nil
 			case c.isPreempted || getBytes(c) == 0 || isLarge(c) == takesSmall:
 			case isLarge(protected) && c.compareAge(&protected.Claim) == 0 || !c.CanPreempt():
+			case c == requester && takesSmall: // It may have no older statement to wait for.
+				return isReleasePending, nil
 			case c == requester:
 				return false, ErrPreempted
 			default:

@@ -1,6 +1,6 @@
 # Queries that the engine was not tuned to
 
-This entry describes commit 4651145. That work is not in the product.
+The design and its measurements are those of commit 4651145. [The last section](#the-port) has what changed in the product.
 
 ## Problem
 
@@ -66,3 +66,18 @@ CPU time over ClickHouse's. The builds alternated on the held-out set. The later
 
 `visitor_paths` has a group for almost every row, and became slower. Spilling is the probable cause; that was not isolated.
 This benchmark is kinder than the outside set, 1.0x against 1.7x before the changes, and the outside set was not run again.
+
+## The port
+
+Linear sums use the substitution of `factorAggregates`. Neither rewrite applies to the definition of a projection, whose keys and calls are stored, and linear sums
+stay as written on a table with projections, so that they still match.
+
+The held-out set over 2 million rows, on four cores of a busy machine, with the builds alternating. CPU time over ClickHouse's:
+
+| | Before the port | After |
+| --- | --- | --- |
+| Geometric mean | 0.94, 1.06 | 0.67, 0.70 |
+| `first_directories`, the worst | 10.2, 12.4 | 1.90, 2.27 |
+| `site_flows`, the second worst after | Under 1.4, 1.78 | 1.74, 1.61 |
+
+That set had already been run in 4651145, so it is no longer unseen.

@@ -1,6 +1,6 @@
 # Queries that exceed the memory
 
-This entry describes commit 4651145. That work is not in the product.
+The design and its measurements are those of commit 4651145. [The last section](#the-port) has what changed in the product.
 
 ## Problem
 
@@ -60,3 +60,10 @@ after at 333 shards, and 5.9 to 12.5 ms against 5.3 to 9.1 ms over unmerged part
 
 A query that needs between half of its limit and all of it, or a quarter for one set, used to run in memory and now spills. A large set is
 written twice. A join side that does not fit is read again from its start.
+
+## The port
+
+- The last merge now runs on many nodes: see [the exchange](query-exchange.md).
+- Only an insert removes the temporary files. In 4651145 a large merge that did not fit would have ended every spilling query, although it can wait.
+- The headroom for inserts is at most 4 GiB. 5% of a large disk with 25 GiB free would have left nothing spare.
+- A worker can outlive its query on a stalled disk. A file that it creates then is closed at once, and its memory no longer counts for the node.
