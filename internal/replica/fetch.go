@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -52,6 +53,14 @@ const (
 	// maxParallelFetchSyncs bounds the syncs of all fetches of the node, which would otherwise queue behind hundreds of
 	// inserts. On a saturated disk a sync takes hundreds of milliseconds, so two whole batches must fit.
 	maxParallelFetchSyncs = 2 * maxFetchBatchFiles
+)
+
+// A node that returns lacks parts of every table. All of their fetches at once would take the cores and disks of its peers from the
+// inserts, so a fetch needs one of fetchSlotCount slots, which is the number that one table can use. A long or stalled
+// transfer gives up its slot after maxFetchSlotDuration.
+const (
+	fetchSlotCount       = 4
+	maxFetchSlotDuration = time.Second
 )
 
 var (
@@ -102,6 +111,12 @@ func (g *group) runWhileReachable(ctx context.Context, replica int, transfer fun
 
 func (g *group) runFetch(ctx context.Context, fetch *inventory.Fetch, idleTimeout time.Duration) error {
 	h := g.host
+	if err := h.fetchSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	releaseSlot := sync.OnceFunc(func() { h.fetchSlots.Release(1) })
+	defer releaseSlot()
+	defer time.AfterFunc(maxFetchSlotDuration, releaseSlot).Stop()
 	request := &fetchRequest{Table: g.id.Table, RequestedRanges: fetch.RequestedRanges, Suspended: g.downloads.listHeaders()}
 	g.runLocked(func() { request.TableVersion = g.machine.Manifest().Version })
 	stream, err := fetchMethod.Open(ctx, h.config.PeerClient, h.names[fetch.From], request)

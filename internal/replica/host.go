@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/semaphore"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/durable"
@@ -122,6 +123,7 @@ type Host struct {
 	restores restoreLog
 	// The slots have one element for each background sync of a received file.
 	stageSyncSlots, fetchSyncSlots chan struct{}
+	fetchSlots                     *semaphore.Weighted // See fetchSlotCount.
 	// listingSlots has one element for each listing of a directory by a status.
 	listingSlots chan struct{}
 
@@ -147,7 +149,7 @@ func Open(config Config) (*Host, error) {
 	h := &Host{
 		config: config, node: node, process: manifest.ProcessID(rand.Uint64() | 1), startedAt: time.Now(),
 		metrics: newMetrics(config.Metrics), tasks: newTaskGroup(context.Background()),
-		stageSyncSlots: make(chan struct{}, partstore.MaxParallelSyncs), fetchSyncSlots: make(chan struct{}, maxParallelFetchSyncs),
+		stageSyncSlots: make(chan struct{}, partstore.MaxParallelSyncs), fetchSlots: semaphore.NewWeighted(fetchSlotCount), fetchSyncSlots: make(chan struct{}, maxParallelFetchSyncs),
 		listingSlots: make(chan struct{}, maxParallelListings),
 	}
 	for replica, member := range config.Topology.GetReplicas(node.Shard) {

@@ -49,6 +49,9 @@ var handoverMutations = []mutation{
 	{"needed-process-is-confirmed", "follower-fails-before-confirmation", "confirmed at once", []edit{{
 		"protocol/replication/registry_writes.go", "return !g.hasWorkingFollower() || ", "return ",
 	}}},
+	{"slow-read-postpones-campaign", "etcd-pauses-for-all", tooManyEpochs, []edit{{
+		"protocol/replication/election.go", "duration > voteTimeout &&", "false &&",
+	}}},
 	{"outage-starts-backoff", "two-candidates-without-etcd", "r3 is starved", []edit{{
 		"protocol/replication/election.go", "now + campaignBackoffDuration", "0",
 	}}},

@@ -23,6 +23,7 @@ var slowScenarios = []scenario{
 	{name: "slow-leader-with-one-link", run: runSlowLeaderWithOneLink},
 	{name: "slow-disks-with-one-link", run: runSlowDisksWithOneLink},
 	{name: "slow-disks-elect-leader", run: runSlowDisksElectLeader},
+	{name: "etcd-pauses-for-all", run: runEtcdPausesForAll},
 	{name: "zone-returns", run: runZoneReturns},
 	{name: "follower-fails-before-confirmation", run: runFollowerFailsBeforeConfirmation},
 }
@@ -190,4 +191,15 @@ func runFollowerFailsBeforeConfirmation(s *script, r1, r2, r3 *node) {
 		s.fail("r3 is %s, expected it to be confirmed at once", state)
 	}
 	r1.machine.SetClusterGroupCount(0)
+}
+
+// The leader lets its followers campaign after 2 s, but they find etcd as slow as it does.
+func runEtcdPausesForAll(s *script, r1, _, _ *node) {
+	s.checkEpochCount(0, func() {
+		for range 5 {
+			s.registry.downUntil = [replicaCount]time.Duration{s.now + 3700*time.Millisecond, s.now + 3400*time.Millisecond, s.now + 3400*time.Millisecond}
+			s.runInsertsFor(10 * time.Second)
+		}
+	})
+	s.waitForLeader(r1)
 }

@@ -73,6 +73,8 @@ type phase uint8
 const (
 	voting phase = iota
 	reading
+	awaitingLeader // The read was slow, so the leader gets time to reach the registry too.
+	rereading
 	claiming
 	preparing
 	publishing
@@ -83,7 +85,7 @@ type candidacy struct {
 	phase            phase
 	round            uint64
 	startedAt        time.Duration
-	deadline         time.Duration // Of the voting or preparing phase.
+	deadline         time.Duration // Of the phases voting, awaitingLeader and preparing.
 	nextPrepareAt    time.Duration
 	claimedAt        time.Duration
 	promiseDuration  time.Duration // From claimedAt until the last promise that was awaited.
@@ -229,6 +231,9 @@ func (g *Group) tickElection() {
 		g.finishPreVote()
 	case c.phase == voting:
 		g.requestVotes(false) // A node drops the request until it has started its replica of a new table.
+	case c.phase == awaitingLeader && now >= c.deadline:
+		c.phase = rereading
+		g.readForCandidate(0)
 	case c.phase == preparing && now >= c.deadline:
 		g.finishPrepare()
 	case c.phase == preparing && c.reports[g.config.Replica] == nil:
@@ -347,8 +352,13 @@ func (g *Group) finishPreVote() {
 // readForCandidate reads the registry and decides on the votes. A rollback affects every group, and the claim would
 // destroy its evidence, so the lineage is revoked first.
 func (g *Group) readForCandidate(revokedLineage uint64) {
-	c := g.candidacy
+	c, startedAt := g.candidacy, g.clock.Elapsed
 	g.execute(&registry.Transaction{Purpose: registry.PurposeRead, ReadAll: true, RevokedLineage: revokedLineage}, func(result registry.Result, _ bool) {
+		// If etcd is slow for every node, the leader's own request is about to end too, and an election would only add load.
+		if duration := g.clock.Elapsed - startedAt; duration > voteTimeout && g.hint.process != 0 && g.hint.isLeader && c.phase == reading {
+			c.phase, c.deadline = awaitingLeader, g.clock.Elapsed+min(2*duration, blockedRetryDelay)
+			return
+		}
 		c.image = registry.ReadImage(result)
 		if isRolledBack(c.image, maskAbandonedJournal(c.image, c.votes)) {
 			g.logEvent("revoking lineage %d: the data directories of etcd were rolled back", c.image.Head.Stamp.Lineage)

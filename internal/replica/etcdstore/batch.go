@@ -24,6 +24,7 @@ const (
 // journal/insert-fixed-cost.md has the measurements.
 type batch struct {
 	requests []request // Guarded by Store.mutex until isClosed.
+	attempt  int       // The highest of the requests. Retries are batched too, or each timeout would multiply the calls.
 	isClosed bool
 	done     chan struct{} // Closed when results or err is set.
 	results  []registry.Result
@@ -45,7 +46,7 @@ func (b *batch) accepts(added request) bool {
 
 // executeInBatch is a group commit. An append on an idle node starts at once. The caller
 // that opens a batch sends it. If that call fails, the outcome is unknown for each of its requests.
-func (s *Store) executeInBatch(ctx context.Context, added request) (registry.Result, error) {
+func (s *Store) executeInBatch(ctx context.Context, added request, attempt int) (registry.Result, error) {
 	s.mutex.Lock()
 	previous := s.lastBatch
 	if previous == nil || !previous.accepts(added) {
@@ -53,7 +54,7 @@ func (s *Store) executeInBatch(ctx context.Context, added request) (registry.Res
 	}
 	b := s.lastBatch
 	index := len(b.requests)
-	b.requests = append(b.requests, added)
+	b.requests, b.attempt = append(b.requests, added), max(b.attempt, attempt)
 	s.mutex.Unlock()
 	if index == 0 {
 		s.sendBatch(ctx, b, previous)
@@ -84,5 +85,5 @@ func (s *Store) sendBatch(ctx context.Context, b, previous *batch) {
 	b.isClosed = true
 	s.mutex.Unlock()
 	b.sentAt = time.Now()
-	b.results, b.err = s.send(ctx, b.requests, 0)
+	b.results, b.err = s.send(ctx, b.requests, b.attempt)
 }

@@ -69,15 +69,24 @@ func (s *Store) recordRaftTerm(member int, raftTerm uint64) {
 	state.raftTerm = max(state.raftTerm, raftTerm)
 }
 
-// cancelCallsToSilentMembers ends all calls to the members that have sent nothing since a timeout. answering has just answered a probe.
-func (s *Store) cancelCallsToSilentMembers(answering int) {
+// cancelCallsIfSilent ends all calls to member if it has sent nothing since a timeout, not even the response to a probe.
+// The caller knows that another member answers. A member that only waits for a slow quorum answers the probe.
+func (s *Store) cancelCallsIfSilent(member int) {
+	state := &s.memberStates[member]
+	isSilent := func() bool {
+		return len(state.calls) > 0 && state.hasTimedOut && state.timeoutBytes == s.meter.GetReceivedBytes(s.addresses[member])
+	}
+	s.mutex.Lock()
+	needsProbe, timeout := isSilent(), minTimeout+s.latency
+	s.mutex.Unlock()
+	if !needsProbe || !s.allowProbe(member) || s.probeMember(member, timeout) {
+		return
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for member, state := range s.memberStates {
-		if member != answering && state.hasTimedOut && state.timeoutBytes == s.meter.GetReceivedBytes(s.addresses[member]) {
-			for call := range state.calls {
-				call.cancel(errMemberSilent)
-			}
+	if isSilent() {
+		for call := range state.calls {
+			call.cancel(errMemberSilent)
 		}
 	}
 }
@@ -130,15 +139,27 @@ func (s *Store) probeMembers(first int, timeout time.Duration) {
 			s.replaceMember(first, member)
 			return
 		}
-		probeContext, cancel := context.WithTimeout(s.client.Ctx(), timeout)
-		response, err := s.members[member].Get(probeContext, GetClusterPrefix(s.cluster), clientv3.WithSerializable())
-		if cancel(); err == nil {
+		if s.probeMember(member, timeout) {
 			s.replaceMember(first, member)
-			s.recordRaftTerm(member, response.Header.GetRaftTerm())
-			s.cancelCallsToSilentMembers(member)
+			for other := range s.members {
+				if other != member {
+					go s.cancelCallsIfSilent(other)
+				}
+			}
 			return
 		}
 	}
+}
+
+// probeMember reports whether member answers a read from its own state within timeout.
+func (s *Store) probeMember(member int, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(s.client.Ctx(), timeout)
+	defer cancel()
+	response, err := s.members[member].Get(ctx, GetClusterPrefix(s.cluster), clientv3.WithSerializable())
+	if err == nil {
+		s.recordRaftTerm(member, response.Header.GetRaftTerm())
+	}
+	return err == nil
 }
 
 // replaceMember has no effect if another request has already left previous.

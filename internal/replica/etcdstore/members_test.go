@@ -22,26 +22,32 @@ import (
 type fakeMember struct {
 	etcdserverpb.UnimplementedKVServer
 	raftTerm     atomic.Uint64
-	transactions chan struct{} // Receives a value for each one.
+	isFrozen     atomic.Bool      // It then answers no read either.
+	transactions chan *fakeMember // Receives the member for each one.
 }
 
-func (m *fakeMember) Range(context.Context, *etcdserverpb.RangeRequest) (*etcdserverpb.RangeResponse, error) {
+func (m *fakeMember) Range(ctx context.Context, _ *etcdserverpb.RangeRequest) (*etcdserverpb.RangeResponse, error) {
+	if m.isFrozen.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	return &etcdserverpb.RangeResponse{Header: &etcdserverpb.ResponseHeader{RaftTerm: m.raftTerm.Load()}}, nil
 }
 
 func (m *fakeMember) Txn(ctx context.Context, _ *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
-	m.transactions <- struct{}{}
+	m.transactions <- m
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
 
-// startLostTransaction returns a store of two members, and the result of a transaction that the one in use has received.
+// startLostTransaction returns a store of two members, the one in use, and the result of a transaction that it has received.
 func startLostTransaction(t *testing.T) (store *etcdstore.Store, member *fakeMember, result <-chan error) {
 	t.Helper()
-	member = &fakeMember{transactions: make(chan struct{}, 1)}
-	member.raftTerm.Store(1)
+	transactions := make(chan *fakeMember, 1)
 	var endpoints []string
 	for range 2 {
+		member := &fakeMember{transactions: transactions}
+		member.raftTerm.Store(1)
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		server := grpc.NewServer()
@@ -57,8 +63,7 @@ func startLostTransaction(t *testing.T) (store *etcdstore.Store, member *fakeMem
 	store = openStore(t, client)
 	results := make(chan error, 1)
 	go func() { results <- store.SendWithoutTimeout(t.Context()) }()
-	<-member.transactions
-	return store, member, results
+	return store, <-transactions, results
 }
 
 func TestNewRaftTermEndsTransactionInFlight(t *testing.T) {
@@ -69,7 +74,8 @@ func TestNewRaftTermEndsTransactionInFlight(t *testing.T) {
 }
 
 func TestAnswerOfOtherMemberEndsCallsToSilentOne(t *testing.T) {
-	store, _, result := startLostTransaction(t)
+	store, member, result := startLostTransaction(t)
+	member.isFrozen.Store(true)
 	_, err := store.Execute(t.Context(), testGroup, &registry.Transaction{Purpose: registry.PurposeRead}, 0)
 	require.Contains(t, fmt.Sprint(err), "deadline exceeded")
 	store.ProbeMembers()

@@ -168,8 +168,8 @@ func (s *Store) Execute(ctx context.Context, group manifest.GroupID, transaction
 		}
 		return result, err
 	}
-	if attempt == 0 && isBatchable(transaction) {
-		return s.executeInBatch(ctx, single)
+	if isBatchable(transaction) {
+		return s.executeInBatch(ctx, single, attempt)
 	}
 	results, err := s.send(ctx, []request{single}, attempt)
 	if err != nil {
