@@ -27,7 +27,7 @@ var handoverMutations = []mutation{
 	{"stalled-leader-ignores-preference", "stalled-leader-and-partitioned-preferred-replica", "has ended its epoch", []edit{{
 		"protocol/replication/leader.go", "stalledJournal && lessImpaired < 0", "stalledJournal && false",
 	}}},
-	{"stalled-leader-without-quorum-resigns", "stalled-leader-with-one-link", noLeader, []edit{{impairmentFile, " && !g.isBlockingFollowers()", ""}}},
+	{"stalled-leader-without-quorum-resigns", "stalled-leader-with-link-to-follower-without-etcd", noLeader, []edit{{impairmentFile, " && !g.isBlockingFollowers()", ""}}},
 	{"stalled-leader-needs-third-replica", "stalled-leader-and-isolated-follower", "has ended its epoch", []edit{{
 		impairmentFile, " && g.leadership.followers[connected].report.Unreachable == 0", "",
 	}}},

@@ -112,7 +112,7 @@ var mutations = []mutation{
 	{"abandoned-branch-is-replaced", "holders-return-before-fork-commits", "no insert succeeds", []edit{{
 		"protocol/replication/follower.go", "f.abandoned = request.Abandoned", "",
 	}}},
-	{"seal-timeout-doubles", "slow-syncs", "working disk leads", []edit{{"protocol/replication/election.go", "maxPrepareDoublings = 2", "maxPrepareDoublings = 0"}}},
+	{"seal-timeout-doubles", "unmeasured-slow-disks", "no replica accepts writes", []edit{{"protocol/replication/election.go", "maxPrepareDoublings = 2", "maxPrepareDoublings = 0"}}},
 	{"vote-timeout-doubles", "slow-links", "working disk leads", []edit{{"protocol/replication/election.go", "maxVoteDoublings = 3", "maxVoteDoublings = 0"}}},
 	{"stalled-candidate-waits", "stalled-disk-of-candidate", "has delayed the election", []edit{{
 		"protocol/replication/election.go", "g.abandonCandidacy(blockedRetryDelay) // The disk", "g.abandonCandidacy(retryDelay) // The disk",

@@ -23,6 +23,8 @@ var slowScenarios = []scenario{
 	{name: "slow-leader-with-one-link", run: runSlowLeaderWithOneLink},
 	{name: "slow-disks-with-one-link", run: runSlowDisksWithOneLink},
 	{name: "slow-disks-elect-leader", run: runSlowDisksElectLeader},
+	{name: "unmeasured-slow-disks", run: runUnmeasuredSlowDisks},
+	{name: "stalled-leader-with-link-to-follower-without-etcd", run: runStalledLeaderWithLinkToFollowerWithoutEtcd},
 	{name: "etcd-pauses-for-all", run: runEtcdPausesForAll},
 	{name: "zone-returns", run: runZoneReturns},
 	{name: "follower-fails-before-confirmation", run: runFollowerFailsBeforeConfirmation},
@@ -181,14 +183,19 @@ func runZoneReturns(s *script, r1, r2, r3 *node) {
 // In a large cluster the confirmation of r3 can wait for seconds, but not once the quorum needs it.
 func runFollowerFailsBeforeConfirmation(s *script, r1, r2, r3 *node) {
 	r1.machine.SetClusterGroupCount(100_000)
-	r3.crash()
-	s.saveNew("3")
-	r3.start()
-	s.runFor(300 * time.Millisecond)
-	r2.crash()
-	s.runFor(500 * time.Millisecond)
-	if state := r3.machine.GetStatus().State; state != replication.Verified {
-		s.fail("r3 is %s, expected it to be confirmed at once", state)
+	for range 4 { // The delay is random.
+		r3.crash()
+		s.saveNew("3")
+		r3.start()
+		s.runFor(300 * time.Millisecond)
+		r2.crash()
+		s.runFor(500 * time.Millisecond)
+		if state := r3.machine.GetStatus().State; state != replication.Verified {
+			s.fail("r3 is %s, expected it to be confirmed at once", state)
+		}
+		r2.start()
+		s.waitForSync(r1, r2, r3)
+		s.runFor(15 * time.Second)
 	}
 	r1.machine.SetClusterGroupCount(0)
 }
@@ -202,4 +209,17 @@ func runEtcdPausesForAll(s *script, r1, _, _ *node) {
 		}
 	})
 	s.waitForLeader(r1)
+}
+
+// The longer timeout of a second campaign suffices, before the disks have been measured.
+func runUnmeasuredSlowDisks(s *script, r1, _, _ *node) {
+	s.setSyncSeconds(0, 1.5, 1.5)
+	r1.crash()
+	s.saveAtAnyLeader(13 * time.Second)
+}
+
+// Only r3 can lead, and r1 has no report of it.
+func runStalledLeaderWithLinkToFollowerWithoutEtcd(s *script, r1, r2, r3 *node) {
+	s.registry.downUntil[r2.replica] = s.now + time.Hour
+	runStalledLeaderWithOneLink(s, r1, r2, r3)
 }
