@@ -21,7 +21,7 @@ func checkStreams(history *History) (violations []Violation) {
 			report(ErrorsAreRetryable, "offsets %v of stream %d: %s", answer.Sent, answer.Stream, answer.Operation)
 		}
 	}
-	voidedCount := countVoidedRecords(history)
+	voidedCount := countVoidedRows(history, streamTableName)
 	finalAbsentCounts := map[uint64]int{}
 	for _, read := range history.StreamReads {
 		if read.Outcome != Succeeded {
@@ -55,11 +55,11 @@ func checkStreams(history *History) (violations []Violation) {
 	return violations
 }
 
-// countVoidedRecords returns the rows of streams that an operator has given up. Their offsets stay consumed.
-func countVoidedRecords(history *History) (count int) {
+// countVoidedRows returns the rows of a table that an operator has given up. The offsets of a stream stay consumed.
+func countVoidedRows(history *History, tableName string) (count int) {
 	for _, fault := range history.DataLossFaults {
 		for _, restore := range fault.Restores {
-			if strings.HasSuffix(restore.Table, "."+streamTableName) {
+			if strings.HasSuffix(restore.Table, "."+tableName) {
 				count += int(restore.Actual.VoidedRowCount)
 			}
 		}

@@ -243,6 +243,8 @@ type History struct {
 	Statements     []Statement
 	StreamAnswers  []StreamAnswer
 	StreamReads    []StreamRead
+	ViewInserts    []ViewInsert
+	ViewReads      []ViewRead
 	Faults         []Fault
 	DataLossFaults []DataLossFault
 	// RegistryOutages covers every time at which the registry can be damaged, or unreachable for a node.
@@ -264,7 +266,8 @@ func (h *History) Save(path string) error {
 		encodeLines(encoder, "disaster", h.DataLossFaults), encodeLines(encoder, "failure", h.Failures), encodeLines(encoder, "statement", h.Statements),
 		encodeLines(encoder, "registry_outage", h.RegistryOutages), encodeLines(encoder, "batch", h.Batches), encodeLines(encoder, "insert", h.Inserts),
 		encodeLines(encoder, "read", h.Reads), encodeLines(encoder, "forced_restore", h.ForcedRestores),
-		encodeLines(encoder, "stream_answer", h.StreamAnswers), encodeLines(encoder, "stream_read", h.StreamReads), compressor.Close(), file.Close())
+		encodeLines(encoder, "stream_answer", h.StreamAnswers), encodeLines(encoder, "stream_read", h.StreamReads),
+		encodeLines(encoder, "view_insert", h.ViewInserts), encodeLines(encoder, "view_read", h.ViewReads), compressor.Close(), file.Close())
 }
 
 func encodeLines[T any](encoder *json.Encoder, key string, values []T) error {
@@ -351,6 +354,6 @@ func (r *recorder) copyHistory() *History {
 	history := r.history // Batches, reads and failures are only appended, so they can be shared.
 	history.Inserts, history.Statements, history.Faults = slices.Clone(history.Inserts), slices.Clone(history.Statements), slices.Clone(history.Faults)
 	history.DataLossFaults, history.RegistryOutages = slices.Clone(history.DataLossFaults), slices.Clone(history.RegistryOutages)
-	history.StreamAnswers = slices.Clone(history.StreamAnswers)
+	history.StreamAnswers, history.ViewInserts = slices.Clone(history.StreamAnswers), slices.Clone(history.ViewInserts)
 	return &history
 }

@@ -54,6 +54,13 @@ func (r *Report) CountEvents() map[string]int {
 			counts["final: offsets"] = max(counts["final: offsets"], int(read.EndOffset))
 		}
 	}
+	for _, insert := range r.History.ViewInserts {
+		countReply("view insert", insert.Operation)
+	}
+	for _, read := range r.History.ViewReads {
+		countReply("view read", read.Operation)
+		counts["final: view batches"] = max(counts["final: view batches"], len(read.Exact))
+	}
 	for _, statement := range r.History.Statements {
 		countReply(string(statement.Kind), statement.Operation)
 	}

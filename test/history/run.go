@@ -63,6 +63,7 @@ type runner struct {
 	dataLossMutex sync.RWMutex
 	// definitionMutex is locked while --abandon-ddl would give up new DDL. DDL on the permanent tables needs a read lock.
 	definitionMutex sync.RWMutex
+	viewBatchCount  atomic.Uint64
 	isRecovering    atomic.Bool
 	// sparesRegistry is true in the rounds in which no read may be stale. It changes only while no fault is active.
 	sparesRegistry bool
@@ -140,7 +141,7 @@ func (r *runner) createTables(ctx context.Context) error {
 	if r.hasStreams() {
 		statements = append(statements, "CREATE TABLE IF NOT EXISTS "+r.getStreamTable()+" "+streamDefinition)
 	}
-	for _, text := range statements {
+	for _, text := range append(statements, r.listRollupDefinitions()...) {
 		if err := r.executeUntilSuccess(ctx, r.nodes[0], Statement{Kind: Definition, Text: text}); err != nil {
 			return err
 		}

@@ -109,6 +109,13 @@ func (r *runner) runClients(ctx context.Context) {
 		startClients(1, 4, 500*time.Millisecond, r.readRecentRecords)
 		startClients(1, 2, 2*time.Second, skipWhileLocked(&r.definitionMutex, r.moveStream))
 	}
+	if r.hasViews() {
+		startClients(2, 4, 200*time.Millisecond, r.insertViewBatch)
+		startClients(1, 4, 500*time.Millisecond, r.readRecentViewBatches)
+		startClients(1, 1, 3*time.Second, skipWhileLocked(&r.definitionMutex, func(ctx context.Context, random *rand.Rand) {
+			_ = r.dropViewPartitions(ctx, chooseItem(random, r.nodes)) // Check judges the reply.
+		}))
+	}
 	group.Wait()
 }
 

@@ -1,0 +1,29 @@
+package history
+
+import "testing"
+
+func TestCheckViewsFindsEachViolation(t *testing.T) {
+	inserts := []ViewInsert{
+		{Operation{Start: 1, End: 2, Outcome: Succeeded}, 1}, {Operation{Start: 1, End: 2, Outcome: Refused}, 2}, {Operation{Start: 1, End: 9, Outcome: Succeeded}, 3},
+	}
+	for _, test := range []struct {
+		read     ViewRead
+		expected Promise
+	}{
+		{ViewRead{Exact: []uint64{1}}, ""},
+		{ViewRead{Exact: []uint64{1, 3}}, ""},
+		{ViewRead{FirstBatch: 2}, ""},
+		{ViewRead{}, ViewIsExact},
+		{ViewRead{Exact: []uint64{1}, Wrong: []uint64{3}}, ViewIsExact},
+		{ViewRead{Exact: []uint64{1, 2}}, RefusedIsAbsent},
+	} {
+		test.read.Operation = Operation{Start: 3, End: 4, Outcome: Succeeded}
+		var actual Promise
+		for _, violation := range checkViews(&History{ViewInserts: inserts, ViewReads: []ViewRead{test.read}}) {
+			actual += violation.Promise
+		}
+		if actual != test.expected {
+			t.Errorf("%+v violates %q, expected %q", test.read, actual, test.expected)
+		}
+	}
+}

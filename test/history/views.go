@@ -1,0 +1,140 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+)
+
+const (
+	viewSourceName, viewTargetName = "view_source", "view_target"
+	viewBatchRows                  = 6
+	// The rows of a batch are in the partitions 0 and 1, which stay, or in 2 and 3, which are dropped, or in 4 and 5, which expire.
+	viewSourceDefinition = `(batch_id UInt64, partition_key UInt8, value UInt64) ENGINE = ReplicatedMergeTree PARTITION BY partition_key ORDER BY value
+		TTL toDateTime(if(partition_key < 4, 4000000000, 1000000000))`
+	viewTargetDefinition = `(batch_id UInt64, row_count UInt64, total UInt64, distinct_values AggregateFunction(uniqExact, UInt64))
+		ENGINE = ReplicatedSummingMergeTree PARTITION BY batch_id % 2 ORDER BY batch_id`
+	viewQuery = "SELECT batch_id, count() AS row_count, sum(value) AS total, uniqExactState(value) AS distinct_values FROM %s GROUP BY batch_id"
+	// projectionDefinition answers the reads of a permanent table that verify no added column.
+	projectionDefinition = "fragments (SELECT batch_id, partition_key, count(), countIf(payload != toString(value)), sum(value) GROUP BY batch_id, partition_key)"
+)
+
+// ViewInsert is one attempt to insert a batch into the source of the materialized view.
+type ViewInsert struct {
+	Operation
+	Batch uint64
+}
+
+// ViewRead is a read of the view's target, from FirstBatch on.
+type ViewRead struct {
+	Operation
+	FirstBatch uint64
+	// Exact holds the batches that the answer counts once, in order, and Wrong all others that it has.
+	Exact, Wrong []uint64
+}
+
+// hasViews is false where no operator restores their tables, or a node can lack them.
+func (r *runner) hasViews() bool { return r.hasStreams() }
+
+// listRollupDefinitions leaves the first permanent table without a projection.
+func (r *runner) listRollupDefinitions() (statements []string) {
+	for index, source := range r.tables {
+		if index > 0 && r.upgrade == nil {
+			statements = append(statements, "ALTER TABLE "+source.name+" ADD PROJECTION IF NOT EXISTS "+projectionDefinition)
+		}
+	}
+	if !r.hasViews() {
+		return statements
+	}
+	source, target := r.database+"."+viewSourceName, r.database+"."+viewTargetName
+	return append(statements, "CREATE TABLE IF NOT EXISTS "+source+" "+viewSourceDefinition, "CREATE TABLE IF NOT EXISTS "+target+" "+viewTargetDefinition,
+		"CREATE MATERIALIZED VIEW IF NOT EXISTS "+r.database+".view TO "+target+" AS "+fmt.Sprintf(viewQuery, source))
+}
+
+func computeViewValue(batch, row uint64) uint64 { return batch*viewBatchRows + row }
+
+// insertViewBatch repeats only a batch whose rows stay, because the source forgets the tokens of the others.
+func (r *runner) insertViewBatch(ctx context.Context, random *rand.Rand) {
+	batch := r.viewBatchCount.Add(1)
+	var rows strings.Builder
+	for row := range uint64(viewBatchRows) {
+		fmt.Fprintf(&rows, "%d\t%d\t%d\n", batch, batch%3*2+row%2, computeViewValue(batch, row))
+	}
+	request := client.Request{Query: "INSERT INTO " + r.database + "." + viewSourceName + " FORMAT TSV", Data: []byte(rows.String()), Token: fmt.Sprint(batch)}
+	for {
+		target := chooseItem(random, r.nodes)
+		insert := ViewInsert{Operation: r.beginOperation(target.Name, false), Batch: batch}
+		replace := appendRecord(&r.recorder, &r.history.ViewInserts, insert)
+		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		_, err := target.http.Execute(requestContext, request)
+		r.finishOperation(requestContext, &insert.Operation, err, isInsertRefusal)
+		cancel()
+		if replace(insert); batch%3 != 0 || err == nil && random.IntN(3) > 0 || !wait.Sleep(ctx, drawDuration(random, time.Second)) {
+			return
+		}
+	}
+}
+
+func (r *runner) readView(ctx context.Context, target *node, firstBatch uint64) error {
+	read := ViewRead{FirstBatch: firstBatch}
+	numbers := r.queryNumbers(ctx, target, &read.Operation, fmt.Sprintf("SELECT batch_id, sum(row_count), sum(total), uniqExactMerge(distinct_values) "+
+		"FROM %s.%s WHERE batch_id >= %d GROUP BY batch_id ORDER BY batch_id", r.database, viewTargetName, firstBatch))
+	for ; len(numbers) >= 4; numbers = numbers[4:] {
+		batch := numbers[0]
+		total := viewBatchRows * (computeViewValue(batch, 0) + computeViewValue(batch, viewBatchRows-1)) / 2
+		if [3]uint64(numbers[1:]) == [3]uint64{viewBatchRows, total, viewBatchRows} {
+			read.Exact = append(read.Exact, batch)
+		} else {
+			read.Wrong = append(read.Wrong, batch)
+		}
+	}
+	appendRecord(&r.recorder, &r.history.ViewReads, read)
+	return read.getError()
+}
+
+func (r *runner) readRecentViewBatches(ctx context.Context, random *rand.Rand) {
+	count := r.viewBatchCount.Load()
+	_ = r.readView(ctx, chooseItem(random, r.nodes), count-min(count, readBatchCount)) // Check judges the reply.
+}
+
+func (r *runner) dropViewPartitions(ctx context.Context, target *node) error {
+	text := "ALTER TABLE " + r.database + "." + viewSourceName + " DROP PARTITION 2, DROP PARTITION 3"
+	_, err := r.sendStatement(ctx, target, Statement{Kind: Definition, Text: text})
+	return err
+}
+
+// checkFinalView reads the whole target before and after the source loses the rows that are to be dropped or to expire.
+func (r *runner) checkFinalView(ctx context.Context) error {
+	if !r.hasViews() {
+		return nil
+	}
+	source := r.database + "." + viewSourceName
+	send := func(text string) func() error {
+		return func() error {
+			_, err := r.sendStatement(ctx, r.nodes[0], Statement{Kind: Definition, Text: text})
+			return err
+		}
+	}
+	readAll := func() error { return r.readView(ctx, r.nodes[0], 0) }
+	checkExpiry := func() error {
+		rowCount, err := r.sendStatement(ctx, r.nodes[0], Statement{Kind: Maintenance, Text: "SELECT count() FROM " + source + " WHERE partition_key > 1"})
+		if err == nil && rowCount != "0" {
+			return fmt.Errorf("the source of the view has %s dropped or expired rows", rowCount)
+		}
+		return err
+	}
+	_, ttl, _ := strings.Cut(viewSourceDefinition, "TTL") // --abandon-ddl suspends it.
+	for _, step := range []func() error{
+		readAll, send("ALTER TABLE " + source + " MODIFY TTL" + ttl), func() error { return r.dropViewPartitions(ctx, r.nodes[0]) }, checkExpiry, readAll,
+	} {
+		if err := r.waitUntil(ctx, step); err != nil {
+			return err
+		}
+	}
+	return nil
+}
