@@ -39,7 +39,7 @@ func (e *Engine) executeWithArchives(ctx context.Context, statement sql.Statemen
 		if archiveError := e.archiveViews(ctx, source.UUID, needed.SealedPartitionIDs); archiveError != nil {
 			e.releaseSeal(ctx, needed)
 			if errcode.Get(archiveError).HTTPStatus() == http.StatusBadRequest {
-				return fmt.Errorf("the statement was not executed: %v: %w", err, archiveError)
+				return fmt.Errorf("the statement was not executed: %s: %w", needed.Error(), archiveError)
 			}
 			return errcode.New(errcode.TableIsReadOnly, "the statement was not executed: %v, which needs every replica: %v", err, archiveError)
 		}

@@ -30,7 +30,7 @@ func (c *testCatalog) execute(text string) error {
 		return err
 	}
 	entry, err := ddl.Plan(c.state, ddl.Request{
-		Statement: statement, UUID: fmt.Sprint("uuid", c.state.Version), ShardCount: 2, DescribeQuery: Describe, CheckRollup: plan.CheckRollup,
+		Statement: statement, UUID: fmt.Sprint("uuid", c.state.Version), ShardCount: 2, DescribeQuery: Describe, CheckRollup: plan.CheckRollup, CheckProjection: plan.CheckProjection,
 		FormatVersion: func() clusterformat.Version { return c.formatVersion },
 	})
 	if entry.Change == nil {
@@ -80,4 +80,18 @@ func TestInvalidViewsAreRefused(t *testing.T) {
 	})
 	c.formatVersion = clusterformat.Version3
 	c.checkRefusals(map[string]string{create + "SELECT a FROM source": "finalize"})
+}
+
+func TestRollupsWaitForFinalization(t *testing.T) {
+	c := newTestCatalog(t, "CREATE TABLE source (a UInt8) ORDER BY a")
+	c.formatVersion = clusterformat.Version3
+	c.checkRefusals(map[string]string{
+		"ALTER TABLE source ADD PROJECTION p (SELECT count())":                                   "finalize",
+		"ALTER TABLE source ADD COLUMN s AggregateFunction(count)":                               "finalize",
+		"ALTER TABLE source ADD COLUMN s SimpleAggregateFunction(sum, UInt64)":                   "finalize",
+		"CREATE TABLE t (a UInt8, PROJECTION p (SELECT count())) ORDER BY a":                     "finalize",
+		"CREATE TABLE t (a UInt8) ENGINE = ReplicatedSummingMergeTree ORDER BY a":                "finalize",
+		"CREATE TABLE t (s AggregateFunction(count)) ENGINE = Distributed(main, default, later)": "finalize",
+		"CREATE TABLE t (a UInt8) ENGINE = AggregatingMergeTree ORDER BY a":                      "finalize",
+	})
 }

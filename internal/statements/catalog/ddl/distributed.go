@@ -61,6 +61,9 @@ func (p *planner) createDistributedTable(name sql.TableName, statement *sql.Crea
 		}
 		definition.Columns = nil
 	}
+	if err := p.checkCollapsing(definition, &schema.Table{}); err != nil {
+		return err
+	}
 	p.change.Tables = []*Table{{Definition: definition, Target: &targetName}}
 	p.describeEffect("CREATE TABLE %s ENGINE = %s", name, definition.Engine)
 	return validateEncoding(definition)

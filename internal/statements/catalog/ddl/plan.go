@@ -260,6 +260,9 @@ func (p *planner) createTable(statement *sql.CreateTable) error {
 			return err
 		}
 	}
+	if statement.Projections != nil && statement.Engine != nil && !isStoredEngine(statement.Engine.Name) {
+		return errcode.New(errcode.NotImplemented, "a projection is not supported for the engine %.100s", statement.Engine.Name)
+	}
 	if statement.Engine != nil && statement.Engine.Name == "Distributed" {
 		return p.createDistributedTable(name, statement, source)
 	}
