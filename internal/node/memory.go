@@ -9,6 +9,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/foundation/cores"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	floodMemoryMiB = 2048
 	// Twice writeCacheBytesPerCore saved no more CPU time (journal/unreleased/page-cache.md).
 	writeCacheBytesPerCore = 128 << 20
+	// A part takes about 1.3 KiB. Inserts are throttled at a third of the limit, where the parts have an eighth of the memory.
+	unmergedPartsPerMiB = 300
 )
 
 // resolveMemoryMiB returns limits.memory_mib, or its default for the machine or container of the node.
@@ -52,6 +55,8 @@ type memoryBudget struct {
 	writeCacheBytes                                                        int64 // Outside the Go heap.
 	// runtimeBytes is the soft limit of the Go runtime. The rest is left for the write cache, the executable and sockets.
 	runtimeBytes int64
+	// maxUnmergedParts is replication.Limits.MaxUnmergedParts.
+	maxUnmergedParts int
 }
 
 func divideMemory(totalMiB int) memoryBudget {
@@ -65,6 +70,7 @@ func divideMemory(totalMiB int) memoryBudget {
 		journalCacheBytes: totalBytes / 16, // Without cgo, Pebble allocates it on the heap of the Go runtime.
 		runtimeBytes:      totalBytes/8*7 - writeCacheBytes,
 		writeCacheBytes:   writeCacheBytes,
+		maxUnmergedParts:  min(totalMiB*unmergedPartsPerMiB, replication.DefaultMaxUnmergedParts),
 	}
 }
 

@@ -30,6 +30,7 @@ import (
 	"lodestone.example/lodestone.git/internal/node/server/httpapi"
 	"lodestone.example/lodestone.git/internal/node/server/native"
 	"lodestone.example/lodestone.git/internal/node/server/relay"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
@@ -208,12 +209,15 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	partCache := part.NewCache(filesystem, part.CacheOptions{MaximumMemoryBytes: budget.partCacheBytes, MaximumOpenFiles: n.descriptors.openPartCount})
 	delayedExpiries := make(chan string, 1)
 	// This takes the lock on the data directory, so it precedes everything else that writes there.
+	limits := replication.DefaultLimits
+	limits.MaxUnmergedParts = budget.maxUnmergedParts
 	n.host, err = replica.Open(replica.Config{
 		Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory, FS: filesystem, WriteCache: writeCache,
 		Etcd: etcd, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards,
 		PartCache:           partCache,
 		JournalCacheBytes:   budget.journalCacheBytes,
 		MergeMemoryBytes:    budget.mergeBytes,
+		Limits:              limits,
 		DelayedExpiries:     delayedExpiries,
 		ManualRestore:       cluster.Restore == config.RestoreManual,
 		FetchBytesPerSecond: int64(cluster.Limits.FetchMiBPerSecond) << 20,

@@ -40,17 +40,17 @@ type Limits struct {
 	MaxBatchBytes int
 	// MaxPartsInPartition refuses inserts while merges are behind.
 	MaxPartsInPartition int
-	// MaxUnmergedParts, if not 0, replaces defaultMaxUnmergedParts.
+	// MaxUnmergedParts, if not 0, replaces DefaultMaxUnmergedParts.
 	MaxUnmergedParts int
 	MergePolicy      mergeplan.Policy
 	// LeaderTransferDelay, if not 0, replaces leaderTransferDelay.
 	LeaderTransferDelay time.Duration
 }
 
-// defaultMaxUnmergedParts refuses inserts while the merges of a whole table are behind. See inventory.Totals.UnmergedCount.
-const defaultMaxUnmergedParts = 600_000
+// DefaultMaxUnmergedParts refuses inserts while the merges of a whole table are behind. See inventory.Totals.UnmergedCount.
+const DefaultMaxUnmergedParts = 600_000
 
-func (l Limits) getMaxUnmergedParts() int { return cmp.Or(l.MaxUnmergedParts, defaultMaxUnmergedParts) }
+func (l Limits) getMaxUnmergedParts() int { return cmp.Or(l.MaxUnmergedParts, DefaultMaxUnmergedParts) }
 
 // getUnthrottledPartsInTable returns the number of unmerged parts that a table has without debt, so that its merges can be wide.
 func (l Limits) getUnthrottledPartsInTable() int { return max(l.getMaxUnmergedParts()/6, 1) }

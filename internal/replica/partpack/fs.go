@@ -258,7 +258,7 @@ func (f *FS) Link(oldPath, newPath string) error {
 	return f.FS.Link(oldPath, newPath)
 }
 
-// List shows the parts of each pack in its place, and a pack whose table of contents is damaged as itself. It takes account of
+// List shows the parts of each pack in its place, and a damaged or unfinished pack as itself. It takes account of
 // the packs that something else has added or deleted. An ordinary file hides the part of a new pack that has its name.
 func (f *FS) List(directory string) ([]string, error) {
 	if directory != f.config.Directory {
@@ -351,7 +351,7 @@ func (f *FS) load(name packName, ordinaryNames []string) (names []string, err er
 	return names, nil
 }
 
-// readStoredContents also syncs a staged pack, whose writer can have died before it did.
+// readStoredContents also syncs a staged pack, whose writer can have died before it did. One that it has not finished is corrupt.
 func (f *FS) readStoredContents(p *pack) (entries []Entry, err error) {
 	file, err := f.FS.Open(p.path)
 	if err != nil {
@@ -362,7 +362,11 @@ func (f *FS) readStoredContents(p *pack) (entries []Entry, err error) {
 		entries, err = ReadContents(file, info.Size())
 	}
 	if err == nil && p.name.index == 0 {
-		err = file.Sync()
+		if last := entries[len(entries)-1]; last.Offset+last.SizeBytes > info.Size() {
+			err = part.NewCorruptionError(p.path, "the pack has %d bytes, expected %d", info.Size(), last.Offset+last.SizeBytes)
+		} else {
+			err = file.Sync()
+		}
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, &fs.PathError{Op: "read", Path: p.path, Err: err}

@@ -206,6 +206,16 @@ func TestDamagedPackIsListedAsItself(t *testing.T) {
 	}
 }
 
+func TestUnfinishedPackIsListedAsItself(t *testing.T) {
+	f := openFixture(t, vfs.NewMem())
+	require.NoError(t, f.stage())
+	content := readDirectory(t, f.Unwrap(), "/parts")["1f_17.staged-pack"]
+	require.NoError(t, durable.WriteFile(f.Unwrap(), "/parts/1f_17.staged-pack", []byte(content[:len(content)-1])))
+	if names, err := openFixture(t, f.Unwrap()).List("/parts"); err != nil || !slices.Equal(names, []string{"1f_17.staged-pack"}) {
+		t.Fatalf("names %q and error %v, expected the pack", names, err)
+	}
+}
+
 func TestUnknownVersionStopsTheReader(t *testing.T) {
 	if _, err := decodeEntries([]byte{formatVersion + 1}, 0); !errors.Is(err, part.ErrUnsupportedVersion) || errors.Is(err, part.ErrCorrupt) {
 		t.Fatalf("error %v, expected ErrUnsupportedVersion", err)

@@ -284,10 +284,6 @@ func (f *FS) Compact(ctx context.Context, removedThrough time.Time) (firstRemain
 
 // rewritePack replaces the file by one with only the live members. A truncated one is padded with zeros, and stays corrupt.
 func (f *FS) rewritePack(p *pack) error {
-	// An ordinary file that hides a member must be durable first.
-	if err := f.config.SyncDirectory(); err != nil {
-		return err
-	}
 	members := p.listLiveMembers()
 	source, err := f.FS.Open(p.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -110,6 +110,7 @@ func Open(config Config, disk *replication.Disk) (*Store, error) {
 		} else if marker, isMarker := parseStagingMarker(name); isMarker {
 			markers = append(markers, marker)
 		} else if isPack, isStaged := partpack.ParseName(name); isStaged { // List shows a pack only if it is damaged.
+			s.Logger.Warn("a staged pack is incomplete or damaged", "path", s.GetPartPath(name))
 			s.damagedStagedNames = append(s.damagedStagedNames, name)
 		} else if isPack {
 			err = errors.Join(err, s.Detach(s.GetPartPath(name), name, ReasonBroken))
