@@ -15,7 +15,7 @@ import (
 
 const (
 	createEvents = "CREATE TABLE events (day Date, campaign UInt32, user UInt64) ENGINE = ReplicatedMergeTree PARTITION BY day ORDER BY campaign"
-	createDays   = "CREATE TABLE days (day Date, campaign UInt32, events UInt64, users AggregateFunction(uniqExact, UInt64)) " +
+	createDays   = "CREATE TABLE days (day Date, campaign UInt64, events UInt64, users AggregateFunction(uniqExact, UInt64)) " +
 		"ENGINE = ReplicatedSummingMergeTree('/tables/{shard}/days', '{replica}') PARTITION BY day ORDER BY (campaign, day)"
 	selectDays = "SELECT day, campaign, count() AS events, uniqExactState(user) AS users FROM events GROUP BY day, campaign"
 	createView = "CREATE MATERIALIZED VIEW days_view TO days AS " + selectDays
@@ -46,7 +46,10 @@ func TestViewCountsEachInsertOnce(t *testing.T) {
 	// These have equal counts, and the merge joins them with the insert from before the view.
 	runAll(t, node, buildInsert(1), buildInsert(2), buildInsert(1), "OPTIMIZE TABLE events FINAL")
 	expectTotals(3)
-	require.Contains(t, runQuery(t, node, "EXPLAIN "+readTotals+" WHERE campaign = 1"), "Projection `.view.", "sum#partial", "(for each shard)")
+	require.Contains(t, runQuery(t, node, "EXPLAIN "+readTotals+" WHERE campaign = 1"), "Projection `.view.", "sum#partial")
+	if plan := runQuery(t, node, "EXPLAIN "+readTotals+" WHERE campaign = 1"); strings.LastIndex(plan, "Filter") > strings.Index(plan, "(for each shard)") {
+		t.Errorf("the filter follows the aggregation of the view: %s", plan)
+	}
 
 	t.Run("drops of the source beside inserts and reads", func(t *testing.T) {
 		var startedCount, savedCount atomic.Int64

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sync/singleflight"
+
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/replica"
@@ -60,6 +62,8 @@ type Engine struct {
 	kafka        *kafka.Service
 	// backupStatements maps each running backupStatement of this node to the function that checks it.
 	backupStatements sync.Map
+	// archiveWrites lets the nodes that finish a slow archive share one attempt.
+	archiveWrites singleflight.Group
 }
 
 // New returns an engine and registers its handlers with config.PeerServer.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -107,7 +108,7 @@ func (e *Engine) handleMaintenance(ctx context.Context, request *maintenanceRequ
 	case prepareArchiveAction:
 		err = e.prepareArchive(ctx, request)
 	case writeArchiveAction:
-		err = e.writeArchive(ctx, request)
+		_, err, _ = e.archiveWrites.Do(fmt.Sprint(request.TableUUID, "/", request.TableVersion), func() (any, error) { return nil, e.writeArchive(ctx, request) })
 	case expirePartsAction:
 		err = host.ExpireParts(ctx, request.TableUUID)
 	case removeDroppedColumnsAction:

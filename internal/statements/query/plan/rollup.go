@@ -81,7 +81,31 @@ func (a *analyzer) deriveRows(d derivation, target *schema.Table, outer settings
 	if err != nil {
 		return nil, err
 	}
-	return result.pipeline, a.completeRows(result, target)
+	if err := a.completeRows(result, target); err != nil {
+		return nil, err
+	}
+	hoistKeyColumns(result.pipeline)
+	return result.pipeline, nil
+}
+
+// hoistKeyColumns makes further keys of the columns that follow from the keys of a view's aggregation, such as their conversions to the
+// types of the target. A filter on those can then precede the aggregation.
+func hoistKeyColumns(pipeline *Pipeline) {
+	index := slices.IndexFunc(pipeline.Steps, func(step Step) bool { return step.Aggregate != nil })
+	if index < 0 {
+		return
+	}
+	step := pipeline.Steps[index].Aggregate
+	isOther := func(name string) bool { return !slices.Contains(step.Keys, name) }
+	var hoisted, remaining []Step
+	for _, later := range pipeline.Steps[index+1:] {
+		if names := later.ListUsedNames(); later.Compute == nil || names == nil || slices.ContainsFunc(names, isOther) {
+			remaining = append(remaining, later)
+		} else {
+			hoisted, step.Keys = append(hoisted, later), append(step.Keys, later.listDefinedColumns()...)
+		}
+	}
+	pipeline.Steps = slices.Concat(pipeline.Steps[:index], hoisted, pipeline.Steps[index:index+1], remaining)
 }
 
 func (a *analyzer) analyzeView(d derivation, outer settings.Settings) (relation, error) {
