@@ -134,3 +134,23 @@ func TestOffsetsOutliveViewAndQueue(t *testing.T) {
 	latest.sendNumbered(0, 3, kafkaload.Plain)
 	latest.waitForAllIDs()
 }
+
+func TestRollupOfTargetCountsEachMessageOnce(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	events := f.createTopic("events", 2, nil)
+	events.consumeIDs()
+	f.run("CREATE MATERIALIZED VIEW totals ENGINE = SummingMergeTree ORDER BY parity AS "+
+		"SELECT id % 2 AS parity, count() AS messages, sum(intDiv(0, id)) AS zero FROM events GROUP BY parity")
+	stop := events.startProducing(2)
+	for range 3 {
+		events.waitForNewID()
+		f.run("ALTER TABLE events DROP PARTITION 7") // It archives the view, while batches are in progress.
+	}
+	stop()
+	events.send(0, `{"id":0}`)
+	events.sendNumbered(0, 5, kafkaload.Plain)
+	f.followAdvice("materialized view default.totals")
+	events.waitForAllIDs()
+	f.waitFor("SELECT sum(messages) FROM totals", fmt.Sprint(events.lastID.Load()))
+}
