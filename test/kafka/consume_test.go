@@ -140,7 +140,7 @@ func TestRollupOfTargetCountsEachMessageOnce(t *testing.T) {
 	f := startFixture(t, localcluster.Options{})
 	events := f.createTopic("events", 2, nil)
 	events.consumeIDs()
-	f.run("CREATE MATERIALIZED VIEW totals ENGINE = SummingMergeTree ORDER BY parity AS "+
+	f.run("CREATE MATERIALIZED VIEW totals ENGINE = SummingMergeTree ORDER BY parity AS " +
 		"SELECT id % 2 AS parity, count() AS messages, sum(intDiv(0, id)) AS zero FROM events GROUP BY parity")
 	stop := events.startProducing(2)
 	for range 3 {

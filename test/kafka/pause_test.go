@@ -35,7 +35,7 @@ func TestBadMessagePausesOnlyItsPartition(t *testing.T) {
 	f.followAdvice("offset 5 is bad")
 	f.waitForPause(`offset 36 is bad: row 1, column "id": cannot convert the value "70000"`) // Only the target refuses it.
 	f.waitFor("SELECT count() FROM events", "42")
-	f.run("DROP VIEW events_view", "CREATE MATERIALIZED VIEW events_view TO events AS SELECT id FROM events_queue WHERE id < 65536")
+	f.run("ALTER TABLE events_view MODIFY QUERY SELECT id FROM events_queue WHERE id < 65536")
 	events.waitForAllIDs()
 }
 

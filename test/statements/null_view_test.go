@@ -5,10 +5,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ClickHouse/clickhouse-go/v2"
+
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
 func TestViewsOfNullTableStoreEachInsertOnce(t *testing.T) {
@@ -51,6 +54,28 @@ func TestViewsOfNullTableStoreEachInsertOnce(t *testing.T) {
 	expectError(t, node, fmt.Sprintf(batch, 0, 3, `{"floors": [3]}`), errcode.DuplicateDataPart, "offset")
 	expectResult(t, node, "SELECT count() FROM bids", "7")
 	expectResult(t, node, "SHOW TABLES", "bids, bids_view, messages")
+}
+
+func TestNullTableTakesNativeBlocks(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	runStatements(t, node, "CREATE TABLE input (id UInt64, doubled UInt64 MATERIALIZED 2 * id) ENGINE = Null",
+		"CREATE MATERIALIZED VIEW output ORDER BY doubled AS SELECT doubled FROM input WHERE id % 2 = 0")
+	connection, err := clickhouse.Open(&clickhouse.Options{Addr: []string{node.NativeAddress}})
+	require.NoError(t, err)
+	defer connection.Close()
+	for _, blockRows := range []uint64{30_000, 7000} { // The retry has other blocks.
+		ctx := clickhouse.Context(t.Context(), clickhouse.WithSettings(clickhouse.Settings{"insert_deduplication_token": "first"}))
+		batch, err := connection.PrepareBatch(ctx, "INSERT INTO input")
+		require.NoError(t, err)
+		for id := range uint64(100_000) {
+			if require.NoError(t, batch.Append(id)); id%blockRows == 0 {
+				require.NoError(t, batch.Flush())
+			}
+		}
+		require.NoError(t, batch.Send())
+	}
+	expectResult(t, node, "SELECT count(), max(doubled) FROM output", "50000 199996")
 }
 
 func TestNodeThatMissedViewLosesNoInsert(t *testing.T) {

@@ -42,7 +42,7 @@ type Producer struct {
 // NewProducer returns a producer that retries until its context ends.
 func NewProducer(brokers []string, topic string, options ...kgo.Opt) (*Producer, error) {
 	options = append([]kgo.Opt{
-		kgo.SeedBrokers(brokers...), kgo.DefaultProduceTopic(topic), kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ProducerLinger(0),
+		kgo.SeedBrokers(brokers...), kgo.DefaultProduceTopic(topic), kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ProducerLinger(0), kgo.AlwaysRetryEOF(),
 		kgo.MaxBufferedRecords(1 << 20), kgo.RequestRetries(1 << 20), kgo.RetryTimeout(transactionTimeout), kgo.MetadataMinAge(100 * time.Millisecond),
 	}, options...)
 	p := &Producer{topic: topic}

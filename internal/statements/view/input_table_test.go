@@ -42,14 +42,15 @@ func TestViewProtectsItsTables(t *testing.T) {
 	c := newTestCatalog(t, "CREATE DATABASE other", "CREATE TABLE other.input (a UInt8, b UInt8) ENGINE = Null",
 		"CREATE TABLE target AS other.input ENGINE = MergeTree ORDER BY tuple()", "CREATE MATERIALIZED VIEW v TO target AS SELECT * FROM other.input WHERE b > 0")
 	c.checkRefusals(map[string]string{
-		"DROP TABLE other.input":                     "drop the view first",
-		"DROP DATABASE other":                        "drop the view first",
-		"DROP TABLE target":                          "drop the view first",
-		"ALTER TABLE other.input DROP COLUMN b":      "would break",
-		"ALTER TABLE other.input ADD COLUMN c UInt8": "which its target default.target lacks",
-		"ALTER TABLE target DROP COLUMN a":           "would break",
-		"ALTER TABLE v ADD COLUMN c UInt8":           "ALTER of a materialized view",
-		"TRUNCATE v":                                 "TRUNCATE of a materialized view",
+		"DROP TABLE other.input":                                         "drop the view first",
+		"DROP DATABASE other":                                            "drop the view first",
+		"DROP TABLE target":                                              "drop the view first",
+		"ALTER TABLE other.input DROP COLUMN b":                          "would break",
+		"ALTER TABLE other.input ADD COLUMN c UInt8":                     "which its target default.target lacks",
+		"ALTER TABLE target DROP COLUMN a":                               "would break",
+		"ALTER TABLE v ADD COLUMN c UInt8":                               "ALTER of a materialized view",
+		"ALTER TABLE v MODIFY QUERY SELECT max(a) AS a FROM other.input": "would depend on the batches",
+		"TRUNCATE v": "TRUNCATE of a materialized view",
 	})
 	c.mustExecute("ALTER TABLE target ADD COLUMN c UInt8", "ALTER TABLE other.input ADD COLUMN c UInt8", "DROP TABLE target, other.input, v")
 }
@@ -58,7 +59,7 @@ func TestChangeOfInputFencesTargets(t *testing.T) {
 	c := newTestCatalog(t, "CREATE TABLE input (a UInt8) ENGINE = Null", "CREATE TABLE target (a UInt8, b UInt8) ORDER BY a")
 	for _, text := range []string{
 		"CREATE MATERIALIZED VIEW first TO target AS SELECT a FROM input", "CREATE MATERIALIZED VIEW second ORDER BY a AS SELECT a FROM input",
-		"ALTER TABLE input ADD COLUMN b UInt8", "DROP VIEW first",
+		"ALTER TABLE input ADD COLUMN b UInt8", "ALTER TABLE second MODIFY QUERY SELECT b AS a FROM input", "DROP VIEW first",
 	} {
 		previousVersion := c.getTable("target").Definition.Version
 		if c.mustExecute(text); c.getTable("target").Definition.FenceVersion <= previousVersion {

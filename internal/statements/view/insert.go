@@ -41,7 +41,7 @@ func (s Services) NewInput(state *ddl.State, uuid string) *Input {
 func (i *Input) IsCurrent(state *ddl.State) bool {
 	definition, table := i.Table.Definition, state.FindTableByUUID(i.Table.Definition.UUID)
 	return table != nil && table.Definition.Version == definition.Version &&
-		slices.EqualFunc(i.Views, state.ListViewsFrom(definition.UUID), func(a, b *schema.Table) bool { return a.UUID == b.UUID })
+		slices.EqualFunc(i.Views, state.ListViewsFrom(definition.UUID), func(a, b *schema.Table) bool { return a.UUID == b.UUID && a.View.Query == b.View.Query })
 }
 
 // confirmCurrent returns a confirmed catalog in which the input is current, or a retryable error.

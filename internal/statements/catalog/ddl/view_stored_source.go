@@ -125,8 +125,8 @@ func (p *planner) modifyViewQuery(name sql.TableName, commands []sql.AlterComman
 	if err != nil {
 		return err
 	}
-	if source.UUID != described.SourceUUID || source.IsInput() {
-		return errcode.New(errcode.NotImplemented, "MODIFY QUERY is supported only for a view that keeps reading the same stored table")
+	if source.UUID != described.SourceUUID {
+		return errcode.New(errcode.NotImplemented, "MODIFY QUERY is supported only for a view that keeps reading the same table")
 	}
 	described.Query, view.View = query, &described
 	fields, err := p.DescribeQuery(view, source)
@@ -144,6 +144,10 @@ func (p *planner) modifyViewQuery(name sql.TableName, commands []sql.AlterComman
 	}
 	p.change.Tables = append(p.change.Tables, table)
 	p.describeEffect("ALTER TABLE %s MODIFY QUERY", name)
+	if source.IsInput() {
+		p.fenceViewTargets(source.UUID)
+		return nil
+	}
 	canFail := false
 	p.changeRollup(view, func(changed *schema.Table, index int) {
 		changed.Rollups[index].Query = query
