@@ -32,3 +32,4 @@ Four cores of a busy machine for the whole cluster, one run each.
 | 6 clients repeat a `GROUP BY` of 8 million keys for 25 s | 71 errors, 1.2 results/s | No error, 2.0 results/s |
 | 12 clients, six kinds of query with 5 million keys, 2 shards, beside 50,000 rows/s | 0 of 40, with 76083bc | No error in 50 s. The slowest took 38 s. Insert p99 0.45 s, resident memory at most 1,403 MiB. |
 | 90 `IN` queries at once on 3 coordinators in one process, each needing 2/3 of a node | Not run | All exact, in 31 s |
+| A lookup of 5 ms, beside 12 clients with large `IN` and `GROUP BY` queries on 2 shards | Not run | 30 ms at the median and 384 ms at most, with all cores busy. No query failed. |

@@ -78,6 +78,6 @@ The held-out set over 2 million rows, on four cores of a busy machine, with the 
 | --- | --- | --- |
 | Geometric mean | 0.94, 1.06 | 0.67, 0.70 |
 | `first_directories`, the worst | 10.2, 12.4 | 1.90, 2.27 |
-| `site_flows`, the second worst after | Under 1.4, 1.78 | 1.74, 1.61 |
+| `site_flows`, the second worst after | 1.28, 1.78 | 1.74, 1.61 |
 
 That set had already been run in 4651145, so it is no longer unseen.

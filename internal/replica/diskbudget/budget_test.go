@@ -38,3 +38,20 @@ func TestWrittenBytesAreNotAlsoReserved(t *testing.T) {
 		t.Errorf("%d bytes are reserved after the release", budget.reservedBytes)
 	}
 }
+
+func TestOnlyInsertReclaimsTemporaryFiles(t *testing.T) {
+	const totalBytes, spareBytes = 1 << 40, 1000
+	filesystem := vfs.NewMem()
+	budget := New(filesystem, "", "node", 0)
+	emptyUsage := vfs.DiskUsage{AvailBytes: GetReservedBytes(totalBytes) + maxInsertHeadroomBytes + spareBytes, TotalBytes: totalBytes}
+	budget.SetSpaceReclaimer(func() { filesystem.TestingSetDiskUsage(emptyUsage) })
+	filesystem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: totalBytes})
+	if _, err := budget.Reserve(1, false); err == nil || budget.GetSpareBytes() != 0 {
+		t.Fatalf("a merge on a full disk: error %v and %d spare bytes, expected a refusal and none", err, budget.GetSpareBytes())
+	}
+	_, err := budget.Reserve(1, true)
+	require.NoError(t, err)
+	if actual := budget.GetSpareBytes(); actual != spareBytes-1 {
+		t.Errorf("%d spare bytes, expected %d", actual, spareBytes-1)
+	}
+}

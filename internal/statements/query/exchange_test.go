@@ -52,6 +52,7 @@ func TestExchangeMatchesCoordinator(t *testing.T) {
 		"SELECT count() FROM visits WHERE id IN (SELECT user FROM visits GROUP BY user HAVING count() > 5)",
 		"SELECT sum(n * number) FROM (SELECT user, count() AS n FROM visits GROUP BY user) AS a JOIN numbers(999) AS b ON user = number",
 		"SELECT campaign, user, count() AS n FROM visits GROUP BY ROLLUP(campaign, user) ORDER BY n DESC, campaign, user LIMIT 200",
+		"SELECT uniqExactMerge(s), uniqMerge(u) FROM (SELECT uniqExactState(url) AS s, uniqState(id) AS u FROM visits GROUP BY user)",
 		// Only one shard has large states.
 		"SELECT count(), sum(n) FROM (SELECT count() AS n FROM visits GROUP BY if(id % 3 = 1, user, user % 10))",
 		"SELECT uniqExact(if(id % 3 = 1, event, event % 10))" + multiplied,
