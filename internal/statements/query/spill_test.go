@@ -61,6 +61,7 @@ func startSpillingCluster(t *testing.T, shardCount int) (*testNode, *operator.Di
 	c.createTable(visitsTable)
 	disks := map[string]*operator.Disk{}
 	for name, node := range c.nodes {
+		node.executor.memory = operator.NewMemory(nil, "the node", 2<<30) // The default depends on the cores.
 		disks[name] = node.attachDisk(1 << 40)
 	}
 	return c.nodes["s1r1"], disks["s1r1"]
