@@ -146,6 +146,7 @@ func Open(config Config) (*Host, error) {
 	if config.Limits == (replication.Limits{}) {
 		config.Limits = replication.DefaultLimits
 	}
+	config.Limits.MergePolicy.WorkerCount = countSmallMergeWorkers(config.MergeMemoryBytes)
 	h := &Host{
 		config: config, node: node, process: manifest.ProcessID(rand.Uint64() | 1), startedAt: time.Now(),
 		metrics: newMetrics(config.Metrics), tasks: newTaskGroup(context.Background()),

@@ -57,10 +57,14 @@ func getLane(job inventory.Merge) int {
 	return largeLane
 }
 
+func countSmallMergeWorkers(memoryBytes int64) int {
+	return min(cores.Count(), max(int(memoryBytes/mergeWorkerBytes), 2), maxMergeWorkers)
+}
+
 func (h *Host) startMergeWorkers() {
-	smallCount := min(cores.Count(), max(int(h.config.MergeMemoryBytes/mergeWorkerBytes), 2))
+	smallCount := countSmallMergeWorkers(h.config.MergeMemoryBytes)
 	for lane, workerCount := range [laneCount]int{smallLane: smallCount, largeLane: smallCount / 2} {
-		for range min(max(workerCount, 1), maxMergeWorkers) {
+		for range max(workerCount, 1) {
 			h.tasks.start(func(ctx context.Context) { h.runMergeWorker(ctx, lane) })
 		}
 	}

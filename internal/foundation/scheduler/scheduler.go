@@ -65,6 +65,13 @@ func (s *Scheduler) GetLoad(class Class) Load {
 	return Load{UsedTime: state.usedTime, RunningCount: s.chargeWorkers(time.Now())[class], WaitingCount: len(state.waiters)}
 }
 
+// CountIdleSlots returns the slots that no worker holds.
+func (s *Scheduler) CountIdleSlots() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return max(s.slotCount-len(s.running), 0)
+}
+
 // dispatch grants slots to the waiters of each class, as far as that class and those before it leave any.
 func (s *Scheduler) dispatch(now time.Time) {
 	heldCounts := s.chargeWorkers(now)

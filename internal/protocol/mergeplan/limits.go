@@ -11,7 +11,7 @@ const (
 )
 
 // Restrict returns the policy for the next background merge of a partition of partitionBytes, whose pending merges
-// have the sizes pendingBytes. It returns false if no merge may be added. Large merges never keep a small one from
+// have the sizes pendingBytes. It returns false if only SelectAll may add a merge. Large merges never keep a small one from
 // being planned.
 func (p Policy) Restrict(partitionBytes uint64, pendingBytes []uint64) (Policy, bool) {
 	p = p.applyDefaults()
@@ -25,5 +25,9 @@ func (p Policy) Restrict(partitionBytes uint64, pendingBytes []uint64) (Policy, 
 	if len(pendingBytes)-smallCount >= maximumPendingMerges {
 		p.MaximumSizeBytes = min(p.MaximumSizeBytes, SmallMergeBytes)
 	}
+	p.pendingCount = smallCount
 	return p, smallCount < maximumPendingMerges
 }
+
+// HasIdleWorker reports whether the pending merges of a policy from Restrict leave a worker for a full segment.
+func (p Policy) HasIdleWorker() bool { return p.pendingCount < p.WorkerCount }

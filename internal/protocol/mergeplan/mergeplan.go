@@ -10,6 +10,7 @@ package mergeplan
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"time"
 )
@@ -37,12 +38,17 @@ type Policy struct {
 	// TablePressure is the table's count of unmerged parts, divided by the count above which its inserts slow down. The demand
 	// starts to fall at two thirds of that, as it does with TargetPartCount.
 	TablePressure float64
+	// WorkerCount is how many small merges a replica runs at once. A partition can have that many pending, if those beyond
+	// maximumPendingMerges fill a segment.
+	WorkerCount int
+
+	pendingCount int // Of small merges. Restrict sets it.
 }
 
 func (p Policy) applyDefaults() Policy {
 	return Policy{
 		MaximumSizeBytes: cmp.Or(p.MaximumSizeBytes, 32<<30), MaximumWidth: cmp.Or(p.MaximumWidth, 100),
-		TargetSizeBytes: cmp.Or(p.TargetSizeBytes, 4<<30), TablePressure: p.TablePressure,
+		TargetSizeBytes: cmp.Or(p.TargetSizeBytes, 4<<30), TablePressure: p.TablePressure, WorkerCount: p.WorkerCount, pendingCount: p.pendingCount,
 		TargetPartCount: cmp.Or(p.TargetPartCount, 300), AgeScale: cmp.Or(p.AgeScale, 30*time.Second),
 	}
 }
@@ -118,6 +124,31 @@ func Select(candidates []Candidate, policy Policy) (start, end int, ok bool) {
 		}
 	}
 	return best.start, best.end, ok
+}
+
+// SelectAll returns the start and the end of each merge to add under a policy from Restrict: that of Select, if Restrict has
+// allowed it, and the full segments after it for which a worker is free. Waiting would make those no wider.
+func SelectAll(candidates []Candidate, policy Policy) iter.Seq2[int, int] {
+	return func(yield func(start, end int) bool) {
+		policy, next := policy.applyDefaults(), 0
+		pendingCount := policy.pendingCount
+		if pendingCount < maximumPendingMerges {
+			start, end, ok := Select(candidates, policy)
+			if !ok || !yield(start, end) {
+				return
+			}
+			next, pendingCount = end, pendingCount+1
+		}
+		for next < len(candidates) && pendingCount < policy.WorkerCount {
+			current := findRun(candidates, next, policy)
+			if next++; current.fillsSegment {
+				if !yield(current.start, current.end) {
+					return
+				}
+				next, pendingCount = current.end, pendingCount+1
+			}
+		}
+	}
 }
 
 // findRun returns the run from start with the highest gain.

@@ -214,6 +214,25 @@ func TestManySmallPartsMergeOneSegmentAtATime(t *testing.T) {
 	}
 }
 
+func TestFurtherWorkersGetOnlyFullSegments(t *testing.T) {
+	candidates := slices.Repeat([]mergeplan.Candidate{{SizeBytes: 45 * 100_000, RowCount: 100_000, Age: time.Hour}}, 49)
+	for _, test := range []struct {
+		workerCount, pendingCount int
+		expectedEnds              []int
+	}{{0, 0, []int{10}}, {2, 1, []int{10}}, {2, 2, nil}, {4, 1, []int{10, 20, 30}}, {4, 3, []int{10}}, {8, 0, []int{10, 20, 30, 40}}} {
+		policy, _ := mergeplan.Policy{WorkerCount: test.workerCount}.Restrict(0, make([]uint64, test.pendingCount))
+		var ends []int
+		for start, end := range mergeplan.SelectAll(candidates, policy) {
+			if ends = append(ends, end); start != end-10 {
+				t.Errorf("%+v: selected [%d, %d), expected 10 parts", test, start, end)
+			}
+		}
+		if !slices.Equal(ends, test.expectedEnds) {
+			t.Errorf("%+v: the merges end at %v", test, ends)
+		}
+	}
+}
+
 func TestPressureLeavesFullSegmentsAlone(t *testing.T) {
 	small, merged := mergeplan.Candidate{SizeBytes: 1_200_000, RowCount: 26_000}, mergeplan.Candidate{SizeBytes: 41_000_000, RowCount: 1_000_000}
 	for leftoverCount := range 4 {

@@ -127,9 +127,11 @@ func (g *Group) planQueuedPartitions(queue *partitionQueue) {
 			continue
 		}
 		examinedCount += len(partition.Parts)
-		if policy, mayMerge := g.getMergePolicy(partition); mayMerge {
+		policy, mayMerge := g.getMergePolicy(partition)
+		if mayMerge || policy.HasIdleWorker() {
 			g.planPartition(partition, policy, 0)
-		} else {
+		}
+		if !mayMerge {
 			queue.push(partition.ID)
 		}
 	}
@@ -167,10 +169,6 @@ func (g *Group) planPartition(partition *manifest.Partition, policy mergeplan.Po
 	if len(partition.Parts) < 2 || g.areMergesStopped(id) || g.manifest.NeedsInspection() || g.manifest.IsUncertain {
 		return false
 	}
-	selectMerge := mergeplan.Select
-	if isForced {
-		selectMerge = mergeplan.SelectForced
-	}
 	var candidates []mergeplan.Candidate
 	for _, run := range g.splitRuns(partition, isForced) {
 		candidates = candidates[:0]
@@ -181,9 +179,16 @@ func (g *Group) planPartition(partition *manifest.Partition, policy mergeplan.Po
 			age := time.Duration(max(g.clock.Wall.Unix()-part.UnixTime, 0)) * time.Second
 			candidates = append(candidates, mergeplan.Candidate{SizeBytes: part.SizeBytes, RowCount: part.RowCount, Age: age})
 		}
-		if start, end, found := selectMerge(candidates, policy); found {
+		proposeMerge := func(start, end int) {
 			g.proposeReplacement(&manifest.Entry{Merge: &manifest.Range{Partition: id, Min: run[start].Min, Max: run[end-1].Max}}, waiter{})
 			hasProposed = true
+		}
+		if !isForced {
+			for start, end := range mergeplan.SelectAll(candidates, policy) {
+				proposeMerge(start, end)
+			}
+		} else if start, end, found := mergeplan.SelectForced(candidates, policy); found {
+			proposeMerge(start, end)
 		}
 	}
 	return hasProposed

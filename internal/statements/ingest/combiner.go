@@ -18,6 +18,11 @@ const (
 	// have most of them again. Such an insert waits longer for the running batch.
 	scatteredPartitionCount = 64
 	scatteredDelayFactor    = 8
+	// A backfill starts a further batch with minParallelBatchBytes for each part while minIdleCoreCount cores are idle, if a build takes
+	// at least one in buildTimeDivisor of a batch's time. Otherwise smaller parts would only add to the load of the disks and the registry.
+	minParallelBatchBytes = 4 << 20
+	minIdleCoreCount      = 3
+	buildTimeDivisor      = 3
 	// queueTimeout bounds the wait for the start of a batch while the queue saves none.
 	queueTimeout = 5 * time.Second
 	// minSaveTime is the remaining time below which an insert joins no batch, which would get its deadline.
@@ -40,6 +45,7 @@ type commitRequest struct {
 	isThrottled bool
 
 	queueTime time.Time
+	buildTime time.Duration // Of the batch that the request is the first of.
 	done      chan struct{} // Closed when the outcome is set.
 	outcome
 }
@@ -95,6 +101,7 @@ type queue struct {
 	// Until refillDeadline, the queue expects the clients of the last batch to fill it to expectedBytes again.
 	expectedBytes  int64
 	refillDeadline time.Time
+	isBuildBound   bool // Of the last batch of a backfill. See buildTimeDivisor.
 }
 
 // combiner is a group commit. An insert that finds its queue idle starts at once. Inserts that arrive
@@ -106,6 +113,7 @@ type queue struct {
 type combiner struct {
 	maxRunningCount int                    // For each queue.
 	saveBatch       func([]*commitRequest) // Sets the outcome of each request.
+	countIdleCores  func() int
 
 	mutex  sync.Mutex
 	queues map[queueKey]*queue
@@ -168,7 +176,7 @@ func (c *combiner) startBatches(key queueKey, q *queue) {
 		q.timer.Stop()
 	}
 	for len(q.requests) > 0 && q.runningCount < c.maxRunningCount {
-		if remainingDelay := q.getStartDelay(key.lane); remainingDelay > 0 {
+		if remainingDelay := q.getStartDelay(key.lane); remainingDelay > 0 && !c.canUseIdleCore(q) {
 			c.startTimer(key, q, remainingDelay)
 			return
 		}
@@ -183,6 +191,12 @@ func (c *combiner) startBatches(key queueKey, q *queue) {
 	} else {
 		delete(c.queues, key)
 	}
+}
+
+// canUseIdleCore reports whether a batch starts early, because one build uses one core.
+func (c *combiner) canUseIdleCore(q *queue) bool {
+	bytesPerPart := q.sizeBytes / int64(max(len(q.requests[0].partitions), 1))
+	return q.isBuildBound && bytesPerPart >= minParallelBatchBytes && c.countIdleCores() >= minIdleCoreCount
 }
 
 // getStartDelay returns the time until the next batch is due, unless more requests arrive.
@@ -218,6 +232,7 @@ func (c *combiner) runBatch(key queueKey, q *queue, batch []*commitRequest) {
 	}
 	if key.lane.isBulk {
 		q.expectRefill(batch, min(time.Since(startTime), batch[0].getMaxQueueDelay()))
+		q.isBuildBound = batch[0].buildTime*buildTimeDivisor > time.Since(startTime)
 	}
 	q.runningCount--
 	c.startBatches(key, q)

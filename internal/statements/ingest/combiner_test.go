@@ -126,6 +126,40 @@ func TestBatchOfBackfillWaitsForClientsOfLastOne(t *testing.T) {
 	})
 }
 
+func TestBackfillUsesIdleCoresOnlyIfItsBuildsLimitIt(t *testing.T) {
+	const batchTime = 10 * time.Millisecond
+	for _, test := range []struct {
+		buildTime     time.Duration
+		idleCoreCount int
+		sizeBytes     int64
+		expectedBatch []byte
+	}{
+		{batchTime / 2, minIdleCoreCount, minParallelBatchBytes, []byte{3}},
+		{batchTime / 5, minIdleCoreCount, minParallelBatchBytes, nil},
+		{batchTime / 2, minIdleCoreCount - 1, minParallelBatchBytes, nil},
+		{batchTime / 2, minIdleCoreCount, minParallelBatchBytes - 1, nil},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newCombinerFixture(4)
+			f.lane.isBulk, f.lane.bytesPerRunningBatch = true, f.lane.maxBatchBytes
+			saveBatch := f.saveBatch
+			f.saveBatch = func(batch []*commitRequest) { batch[0].buildTime = test.buildTime; saveBatch(batch) }
+			f.countIdleCores = func() int { return test.idleCoreCount }
+			f.submitInsert(t.Context(), 1, 100)
+			f.expectBatch(t, 1)
+			time.Sleep(batchTime)
+			f.finish <- struct{}{}
+			synctest.Wait()
+			f.submitInsert(t.Context(), 2, 100)
+			f.expectBatch(t, 2)
+			f.submitInsert(t.Context(), 3, test.sizeBytes)
+			f.expectBatch(t, test.expectedBatch...)
+			close(f.finish)
+			time.Sleep(2 * f.lane.maxQueueDelay)
+		})
+	}
+}
+
 func TestCombinerCancelsOnlyQueuedInserts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newCombinerFixture(1)

@@ -37,6 +37,9 @@ func (s *Service) saveBatch(requests []*commitRequest) {
 			return nil, nil, refuseForOverload("no CPU slot became free within %v", timeout.Round(time.Second))
 		}
 		defer worker.Release()
+		if requests[0] == first { // The repeated requests run concurrently.
+			defer func(startTime time.Time) { first.buildTime = time.Since(startTime) }(time.Now())
+		}
 		return buildParts(requests, selections)
 	}
 	// An entry has one verdict for each block ID, and a request must not get that of another which was left out.

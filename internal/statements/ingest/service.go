@@ -164,7 +164,7 @@ func New(config Config) (*Service, error) {
 		Shards: config.Shards, Catalog: config.Catalog, FormatVersion: config.FormatVersion, MayHaveOlderInserts: config.MayHaveOlderInserts,
 	})
 	s.lateForwardTimeout = defaultLateForwardTimeout
-	s.combiner = combiner{maxRunningCount: 2 * int(coreCount), saveBatch: s.saveBatch, queues: map[queueKey]*queue{}}
+	s.combiner = combiner{maxRunningCount: 2 * int(coreCount), saveBatch: s.saveBatch, countIdleCores: s.scheduler.CountIdleSlots, queues: map[queueKey]*queue{}}
 	forwardMethod.Handle(config.PeerServer, s.handleForward)
 	return s, nil
 }
