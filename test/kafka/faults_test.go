@@ -82,6 +82,7 @@ func TestEachMessageIsStoredOnceThroughFaults(t *testing.T) {
 	require.NoError(t, f.RestoreSnapshot(t.Context(), snapshotPath))
 	events.waitForNewID()
 
+	defer f.broker.SetCut(false) // The producer cannot stop without the broker.
 	f.broker.SetCut(true)
 	f.waitFor("SELECT countIf(state = 'failing' AND partition_id IS NOT NULL) FROM "+consumers, "8")
 	f.broker.SetCut(false)

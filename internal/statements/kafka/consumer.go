@@ -66,7 +66,7 @@ func (c *consumer) run(ctx context.Context) {
 			err = c.refreshReaders(ctx)
 		}
 		if ctx.Err() == nil && c.progress != nil {
-			c.progress.recordOutcome(partitionKey{partition: noPartition}, err)
+			c.recordRefresh(err)
 		}
 		if err != nil {
 			interval /= 4
@@ -76,6 +76,20 @@ func (c *consumer) run(ctx context.Context) {
 		case <-c.wakeup:
 		case <-time.After(interval):
 		case <-ctx.Done():
+		}
+	}
+}
+
+// recordRefresh also gives an error to the partitions whose readers it keeps from starting.
+func (c *consumer) recordRefresh(err error) {
+	c.progress.recordOutcome(partitionKey{partition: noPartition}, err)
+	if err == nil {
+		return
+	}
+	for _, status := range c.progress.listStatuses() {
+		key := partitionKey{status.Topic, status.Partition}
+		if reader := c.readers[key]; status.Error == "" && (reader == nil || reader.hasEnded.Load()) {
+			c.progress.recordOutcome(key, err)
 		}
 	}
 }

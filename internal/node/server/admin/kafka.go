@@ -29,11 +29,11 @@ type KafkaStatus struct {
 func (e *evaluator) evaluateKafka() {
 	views := map[string][]kafka.Status{}
 	for _, node := range e.topology.ListNodes() {
-		isReported := map[[2]string]bool{} // All partitions of a broker fail alike.
+		isReported := map[[3]string]bool{} // All partitions of a broker fail alike.
 		for _, status := range e.reports[node.Name].Kafka {
 			views[status.View] = append(views[status.View], status)
-			key := [2]string{status.View, status.Error}
-			if status.State != kafka.StatePaused && (status.FailureDuration < kafka.LastingFailureDuration || isReported[key]) {
+			key := [3]string{status.View, status.Error, status.Action}
+			if isReported[key] || status.State != kafka.StatePaused && status.FailureDuration < kafka.LastingFailureDuration {
 				continue
 			}
 			isReported[key] = true
