@@ -64,7 +64,7 @@ column for a whole segment. A merge of 32 x 30,000 rows allocates 1.36 MB in pla
 
 | Option | Reason |
 | --- | --- |
-| [Ending a merge at one segment](unreleased/merge-cost.md) | It stands without the scheduler, and I expected to take it. In the simulated drain it lowers the mean part count from 221 to 67, for 6% more merged bytes. But a steady load of 100,000-row inserts (one in 2 s, for 6 h) then merges each row **2.9 times in place of 1.9**, which 4651145 had not simulated. The other five loads do not change. |
+| [Ending a merge at one segment](unreleased/merge-cost.md), which [followed later](merge-selection.md#segments-and-the-largest-part) | It stands without the scheduler, and I expected to take it. In the simulated drain it lowers the mean part count from 221 to 67, for 6% more merged bytes. But a steady load of 100,000-row inserts (one in 2 s, for 6 h) then merges each row **2.9 times in place of 1.9**, which 4651145 had not simulated. The other five loads do not change. |
 | Doubling the string vectors of row formats | It took a third off decoding 1 kB strings, but leaves up to half of a vector unused, and was not checked against today's memory limits. |
 | The part cache with two queues and small blocks; reading only the lengths of strings | They share files with these pieces, but serve queries, and have no caller or no measurement here. |
 

@@ -47,6 +47,31 @@ with 236 to 298 parts, so the likely reason is that the second pass only delays 
 
 `Select` takes 0.07 ms on 30,000 equal parts, and 6 ms on 30,000 of mixed sizes.
 
+## Segments and the largest part
+
+Two rules of [4651145](unreleased/merge-cost.md) were added later. A run of at least 8 parts merges as soon as it fills one segment, and a background merge
+[ends at 4 GiB](unreleased/part-size.md). The first rule alone had been [rejected](kernel-port.md#not-ported), because 100,000-row inserts then merged 2.9 times in place of 1.9.
+The second removes most of that. The tables above are from before both.
+
+| Simulated, with the limit of 4 GiB | Without the segment rule | From 8 parts (chosen) | From 20 parts |
+| --- | --- | --- | --- |
+| 2,400 combined parts in 40 s | 0.93; 221, 281 | 0.99; 67, 128 | 0.99; 67, 128 |
+| 100,000 rows every 2 s for 6 h | 1.92; 45, 83 | 2.14; 39, 74 | 1.92; 45, 83 |
+
+A backfill's batch can have more than the 52,000 rows that 20 allows, so 8 stayed.
+
+`lodestone drill --reference --parts 300 --backlog-rows 30000000 --loss none`, alternately, with every process on 4 CPUs of a busy machine and the data on a tmpfs:
+
+| Figure | Without the segment rule | With it |
+| --- | --- | --- |
+| Merged by one replica until current, GB | 0.81, 0.81, 0.96 | 1.18, 1.20, 1.16 |
+| Parts when current | 243, 219, 267 | 107, 59, 107 |
+| CPU-seconds per million rows | 1.46, 1.40, 1.56 | 1.59, 1.24, 1.52 |
+| Time to current, s | 14.4, 13.5, 14.7 | 14.8, 11.6, 14.4 |
+| Dashboard p99, ms | 460, 466, 471 | 326, 255, 336 |
+
+**The rule saves no bytes and no CPU time until current.** It merges 37% more by then, at the same CPU time within the noise, so less work remains after the clock. Queries gain a third.
+
 ## What failed
 
 - With one demand for all sizes, the flood's own 80 results merged again just as it ended: amplification 1.89. New parts

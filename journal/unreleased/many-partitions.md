@@ -1,6 +1,6 @@
 # Many partitions, small inserts and many tables
 
-This entry describes commit 4651145. That work is not in the product.
+This entry describes commit 4651145. The product has [another design](../late-rows.md).
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # The cost of merging in a drain
 
-This entry describes commit 4651145. Its selection of merges is not in the product. Its faster merge [is](../kernel-port.md).
+This entry describes commit 4651145. Its [selection of merges](../merge-selection.md) and its [faster merge](../kernel-port.md) are in the product.
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # The largest part, and large merges beside small ones
 
-This entry describes commit 4651145. That work is not in the product.
+This entry describes commit 4651145. Its [size limit](../merge-selection.md) is in the product, and its third lane is not.
 
 ## Problem
 

@@ -1,0 +1,69 @@
+# Late rows
+
+## Problem
+
+With 5% late rows over 2,160 hourly partitions, an insert of 10,000 rows makes 446 parts, most of them with one row. At 5 such inserts a second, 76083bc reached
+223,000 parts in two minutes, or nearly stopped, and `status` said `HEALTHY`. Its limits counted one partition, and no partition had more than 110 parts.
+The aim was a drain within 3 times that of the same rows in one partition. **It is missed**: see [the result](#result).
+
+## The unit of storage
+
+| Option | Outcome |
+| --- | --- |
+| A file for each part | A create, a write, an fsync, two renames and an unlink on each replica. A drill of 2 million rows on a tmpfs was not current after 150 s. |
+| One file with a hard link for each part | Not built. It saves only the fsyncs, and `cp -r` of a backup would copy the file once for each name. |
+| Small parts in Pebble | Not built. The journal is what `--from-parts` must survive. |
+| A log of creations, renames and removals | Not built. It is exact, but needs its own recovery and garbage collection. |
+| **An immutable pack for each ticket, shown as files** | Chosen |
+| One mixed part for an insert's late rows, which a later entry distributes | Not built. It alone would reach the aim, because it has no cost for each partition. But drops, detaches, the TTL, partial retries, salvage and backups would all need a rule for rows outside their partition. |
+
+[An earlier entry](unreleased/many-partitions.md) rejected packs, because every rule about file names would change. None did. `partpack.FS` lists, opens and removes
+packed parts under their usual names, and turns a pack into ordinary files before anything else touches one. The wire format and the log are unchanged, so each replica decides alone.
+
+A pack records neither removals nor single renames. So after a restart, removed parts return, and one activated part activates all. Both states were legal already:
+a query can retain a retired file until a crash, and an entry names every file of its ticket. A staged file can also supply a part of *another* ticket with
+the same content, which `Activation.IsTicketLogged` excludes. Half of the simulator's schedules model both differences.
+
+The crash test found one fault. Salvage unpacked one pack after it had renamed the parts of another, and that sync of `parts/` preceded the one of `salvage/`.
+
+## Backpressure
+
+`Totals.UnmergedCount` is the table's parts that are as they were inserted, without four in each partition, and without stopped or detached ones.
+A count of all parts would throttle a table of 30,000 settled ones. The first 100,000 are no debt: in a drain the policy merges about 50 at a time, and 2,160 partitions fill together.
+A part takes 1.3 KiB of heap, so the limit of 600,000 falls below 2 GiB of memory. The busiest partition is not in the debt, so that one stuck merge slows no other partition.
+
+## Each change
+
+All on 4 CPUs of a machine at a load average of 20 to 90, with the data on a tmpfs. A share is from one profile of the three nodes, before and after. Later
+profiles have a smaller total, so an equal share is a gain.
+
+| Change | Gain |
+| --- | --- |
+| Packs | With only them, 5 million rows were still not acknowledged after 56 s. Staging was 15% of the profile, and queries and the preload 26%. |
+| Hourly keys have bounds, one pass prunes all partitions, and the preload pauses above 1,000 unmerged parts | Those 26% to 5% |
+| An insert appends to a settled partition without reconciling it; a staged file alone invalidates nothing | Not measured alone |
+| A report remembers the entries that it holds | 3.3% to 0.7% |
+| One builder describes the table once, and finds its vectors without a search | 45 to 20 µs for a part of three rows |
+| Verification copies no ranges | 7.3 to 5.6 µs, and 7% to 4% |
+| Up to 64 tiny merges share a selection and a sync of the directory; their sources bypass the cache | Not measured alone |
+| Inserts with 64 or more partitions wait 8 times as long for a batch, and count as a backfill on a busy connection | About 320 to 230 parts for each backlog insert |
+| `system.parts` lists only the partition of a condition | The drill's clock stopped 7 to 11 s after the last insert, and then 3 s. |
+| Dropped: merging the tiny parts that a replica is still fetching | 21.3 s against 21.0 after a kill of 5 s. It fetches 7,000 parts a second. |
+
+I expected the files to be most of the cost. They were the first wall, but behind it is a flat profile: each replica verifies, logs, names, pins, reads and forgets every part.
+Sending all inserts to one node would halve the parts again. By the profile, that node's decoding would then limit the shard as much, so it was not built.
+
+## Result
+
+RESULT
+
+## What still grows with the table
+
+| Work | Cost |
+| --- | --- |
+| A snapshot, and pruning by the key | A reference count and one vector element for each partition. A key that is no hour, day or month needs one analysis for each. |
+| A checkpoint | Every part, once the log has grown by as many bytes |
+| An epoch start, `SYSTEM SYNC REPLICA`, `system.parts` without a partition | Every part |
+| The TTL check, every 10 s | Every partition |
+
+The log has about 30 bytes for each part, all of which pass through etcd. That was not measured with 40 shards.
