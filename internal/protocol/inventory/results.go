@@ -93,7 +93,7 @@ func (v *Inventory) IterateMissing(yield func(MissingPart) bool) {
 
 // ListMerges returns the merges that turn the served files into the expected parts.
 func (v *Inventory) ListMerges() []Merge {
-	var merges []Merge
+	merges := slices.Grow([]Merge(nil), len(v.unmerged.members))
 	for _, id := range v.unmerged.list() {
 		merges = append(merges, v.partitions[id].merges...)
 	}
