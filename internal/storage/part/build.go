@@ -16,10 +16,14 @@ type SegmentPlan struct {
 	Granules  []Granule
 	rowCount  int
 	sizeBytes int
+	// granuleShift divides the limits of a granule by its power of two.
+	granuleShift int
 }
 
 // Reset empties the plan.
-func (p *SegmentPlan) Reset() { *p = SegmentPlan{Granules: p.Granules[:0]} }
+func (p *SegmentPlan) Reset() {
+	*p = SegmentPlan{Granules: p.Granules[:0], granuleShift: p.granuleShift}
+}
 
 // AddRows adds up to count rows of rowBytes each, and returns how many fit into the segment. At least one row
 // fits into an empty segment.
@@ -29,15 +33,16 @@ func (p *SegmentPlan) AddRows(count, rowBytes int) int {
 	if p.sizeBytes+count*rowBytes > MaximumSegmentBytes {
 		count = max((MaximumSegmentBytes-p.sizeBytes)/rowBytes, 1-p.rowCount, 0)
 	}
+	granuleRows, granuleBytes := MaximumGranuleRows>>p.granuleShift, MaximumGranuleBytes>>p.granuleShift
 	for remaining := count; remaining > 0; {
 		last := len(p.Granules) - 1
-		if last < 0 || p.Granules[last].RowCount == MaximumGranuleRows || p.Granules[last].SizeBytes+rowBytes > MaximumGranuleBytes {
+		if last < 0 || p.Granules[last].RowCount == granuleRows || p.Granules[last].SizeBytes+rowBytes > granuleBytes {
 			p.Granules, last = append(p.Granules, Granule{}), last+1
 		}
 		granule := &p.Granules[last]
-		added := min(remaining, MaximumGranuleRows-granule.RowCount)
+		added := min(remaining, granuleRows-granule.RowCount)
 		if added > 1 {
-			added = max(min(added, (MaximumGranuleBytes-granule.SizeBytes)/rowBytes), 1)
+			added = max(min(added, (granuleBytes-granule.SizeBytes)/rowBytes), 1)
 		}
 		granule.RowCount, granule.SizeBytes, remaining = granule.RowCount+added, granule.SizeBytes+added*rowBytes, remaining-added
 	}
@@ -76,6 +81,15 @@ func BuildWithCompression(buffer []byte, identity Identity, compression Compress
 	b := AcquireBuilder()
 	defer b.Release()
 	return b.Build(buffer, identity, compression, blocks...)
+}
+
+// BuildForLookups is Build with granules of an eighth of the usual size, for readers that need few rows.
+func BuildForLookups(buffer []byte, identity Identity, blocks ...*column.Block) ([]byte, error) {
+	b := AcquireBuilder()
+	defer b.Release()
+	b.plan.granuleShift = 3
+	defer func() { b.plan.granuleShift = 0 }()
+	return b.Build(buffer, identity, CompressionAuto, blocks...)
 }
 
 // AcquireBuilder returns a builder from a pool.

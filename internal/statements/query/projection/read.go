@@ -3,6 +3,8 @@ package projection
 import (
 	"slices"
 
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -38,12 +40,25 @@ func (c *chain) divide(source *part.Partition) *division {
 	for _, matching := range c.spans[:d.spanCount] {
 		stateFiles = append(stateFiles, matching.listFilesWithRows()...)
 	}
-	d.states = selectFiles(&part.Partition{ID: source.ID}, stateFiles)
+	d.states = newStatePartition(source.ID, stateFiles)
 	if d.spanCount == 0 {
 		d.uncovered = source
 	}
 	c.lastDivision.Store(d)
 	return d
+}
+
+// newStatePartition returns nil if there are no files. They are few, so their exact ranges serve as the first bounds of a scan.
+func newStatePartition(id string, files []*part.File) *part.Partition {
+	if len(files) == 0 {
+		return nil
+	}
+	states := part.NewPartition(id, files)
+	states.DeriveBounds = func(_ string, id schema.ColumnID) (minimum, maximum column.Vector, isFound bool) {
+		ranges := states.GetRanges(id)
+		return ranges.Minimum, ranges.Maximum, ranges.Flags[0] == part.HasValue|part.HasBounds
+	}
+	return states
 }
 
 // divideFiles divides the source at end, if that is one of its prefixes. ends has the prefix before each file, and after the last.

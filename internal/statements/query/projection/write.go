@@ -156,7 +156,7 @@ func (w *spanWriter) writeFile() (err error) {
 		inserts := []part.Insert{{RowCount: uint64(len(ids)), AttemptIDSum: w.name.buildID}}
 		identity := part.Identity{Table: w.cache.projection.StateTable, PartitionID: w.name.partitionID, Inserts: inserts}
 		// Hashes do not compress, so the estimate of Build would be too low.
-		if w.buffer, err = part.Build(column.Grow(w.buffer, states.SizeBytes()), identity, states); err != nil {
+		if w.buffer, err = part.BuildForLookups(column.Grow(w.buffer, states.SizeBytes()), identity, states); err != nil {
 			return err
 		}
 	}

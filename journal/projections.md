@@ -1,0 +1,54 @@
+# Projections
+
+A month of reports cannot be read from raw rows, and dashboards slow a drain. A projection must change no result, add no replication state,
+and not cost a file for each of 30,000 parts.
+
+## What a cached state belongs to
+
+| Option | Files for a month | After a merge | Verdict |
+| --- | --- | --- | --- |
+| A section in each part, as in ClickHouse | One for each part | Rebuilt by the merge; a new part format, and work in every insert | No |
+| A file for each part, and one more for each partition | Few, but two kinds | The partition's file is invalid as soon as a merge joins a covered part with a new one | No |
+| **A chain of spans over the inserts of a partition** | 99 for 80 days and 30,000 parts | Still valid | Yes |
+
+Row counts and attempt IDs add up, and merges keep the order of inserts. So two sums name a prefix of a partition however it is divided into parts. If a prefix ends within a
+merged part, the scan selects the other rows by `_insert`. A drop, a fork or an expiry changes the sums, so the cache needs no hook in merges, the part store or the protocol.
+The price: the expiry of a partition's first part rebuilds that partition.
+
+Spans are part files, which gave checksums, pruning and the cache of footers at no cost. They are combined only while the result fits in memory, because more would need a sort.
+
+## Time ranges
+
+ClickHouse uses a projection only if the filter is written in terms of its keys, which a moving range on the raw time never is. Here the whole periods come from the states,
+and the one or two divided periods from the rows.
+
+Generated queries in Lord Howe's zone found a wrong first version: `toStartOfInterval(t, INTERVAL 5 hour)` is not a function of `toStartOfHour(t)` on the day on
+which the offset changes by 30 minutes. Such intervals now need a key of 15 minutes or less, and an hour is a finer key only in a zone whose offsets are whole hours.
+
+## Cost of building
+
+The drill's rollup has four keys, three counts, a sum and `uniq`. All figures are from 4 cores of a busy 32-core machine, on tmpfs, with one shard.
+
+| Change | `BenchmarkBuild`, ns a row | Drill, CPU-seconds per million rows, without / with |
+| --- | --- | --- |
+| Ordinary accumulators | 145 | 1.63 / 2.54 and 1.64 / 2.31 |
+| `uniq` appends to one log, which is sorted by group once | 74 | 1.42 / 1.63, 1.48 / 1.68 and 1.50 / 2.02 |
+
+The first version spent a third of its time growing a slice for each group. With the second, time to current for 20 million rows without queries was 11.1 / 11.7, 11.4 / 12.2 and 11.7 / 14.4 s.
+With 30,000 parts and 20 queries a second it was 18.5 / 21.8 s, and the p99 of the queries 431 / 216 ms; half of those queries differ between the two.
+
+## Cost of reading
+
+On the data of that last drill, whose old parts have about one row for each group:
+
+| Query | Rows | Projection |
+| --- | --- | --- |
+| 30 days of the largest campaign, with reach | 312 ms | 35 ms |
+| 14 minutes of all campaigns, with divided minutes | 91 ms | 60 ms |
+| 14 minutes of a small campaign, with divided minutes: CPU time | 9 ms | 14 ms |
+
+The last row is a loss. It was 26 ms with the usual granules, whose blocks of hashes have 1 MiB. Granules of an eighth of that size, with the ranges of the states as the first bounds of a
+partition, gave 14; a sixteenth gave 15, because pruning then dominates. The rest is inherent: the table is sorted by campaign, so the divided minutes are in the same granules as the whole range.
+Choosing by the estimated granules on each replica would remove it, and is not built. A range of whole minutes does not read the rows.
+
+Reach is no faster from per-minute states while few users repeat within a minute, because `uniq` keeps a hash for each of them.
