@@ -32,6 +32,8 @@ const (
 	maxMergeWorkers = 8
 	// mergeWorkerBytes is the memory of a merge of ordinary rows.
 	mergeWorkerBytes = 128 << 20
+	// Above urgentMergePartCount parts, a large merge is no background work, because a backfill of large parts will wait for it.
+	urgentMergePartCount = 200
 	// Up to maxBatchedMerges merges of at most tinyMergeBytes share one selection, one sync of the directory and one event.
 	maxBatchedMerges = 64
 	tinyMergeBytes   = 512 << 10
@@ -113,7 +115,7 @@ func (g *group) runNextMerges(ctx context.Context, lane int) bool {
 	}
 	g.waitForDisk()
 	class := scheduler.Background
-	if lane == smallLane {
+	if lane == smallLane || partCount > urgentMergePartCount {
 		class = scheduler.Merge
 		defer scheduler.Default.ReportMergeBacklog(partCount)()
 	}

@@ -13,7 +13,7 @@ const (
 	Live       Class = iota // Inserts that are not part of a backfill.
 	ShortQuery              // A scan until it has used shortQueryTime. It then becomes a LongQuery.
 	LongQuery
-	Merge      // Merges of fresh parts.
+	Merge      // Merges of fresh parts, and all in a partition of many parts.
 	Bulk       // Backfills.
 	Background // Large merges, the scrub, and inserts with the setting priority.
 	classCount

@@ -3,6 +3,7 @@ package replication
 import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/mergeplan"
 	"lodestone.example/lodestone.git/internal/protocol/reservation"
 )
 
@@ -30,11 +31,27 @@ func (g *Group) describeShard() reservation.Shard {
 func (g *Group) getPartLimit() reservation.PartLimit {
 	return reservation.PartLimit{
 		MaxPartCount: g.config.Limits.MaxPartsInPartition, CountMergeDebt: g.CountMergeDebt,
-		HasPendingMerge: func(partition string) bool { return len(g.inventory.GetMerges(partition)) > 0 },
+		CountWaitingParts: g.countWaitingParts,
 		CountParts: func(partition string) (int, bool) {
 			return g.inventory.CountMergeable(g.manifest, partition), g.areMergesStopped(partition)
 		},
 	}
+}
+
+// countWaitingParts returns 0 if partition has no pending merge, because waiting would not lower its part count. It leaves out the sources
+// of large merges: they are planned only near the count at which a backfill slows down, and take seconds on a node that keeps up.
+func (g *Group) countWaitingParts(partition string) int {
+	merges := g.inventory.GetMerges(partition)
+	if len(merges) == 0 {
+		return 0
+	}
+	partCount := g.inventory.CountMergeable(g.manifest, partition)
+	for _, merge := range merges {
+		if merge.SizeBytes > mergeplan.SmallMergeBytes && !g.failedMerges[merge.Target] {
+			partCount -= len(merge.Sources) - 1
+		}
+	}
+	return partCount
 }
 
 // CountMergeDebt expresses the unmerged parts of the whole table as the part count of one partition that is as far behind.

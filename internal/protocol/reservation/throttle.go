@@ -25,8 +25,9 @@ type PartLimit struct {
 	MaxPartCount int
 	CountParts   func(partition string) (partCount int, areMergesStopped bool)
 	// CountMergeDebt returns the part count of one partition whose merges are as far behind as those of the whole table.
-	CountMergeDebt  func() int
-	HasPendingMerge func(partition string) bool
+	CountMergeDebt func() int
+	// CountWaitingParts returns the part count that holds a backfill back.
+	CountWaitingParts func(partition string) int
 }
 
 // CheckMergeDebt refuses every insert into a table that is at its part limit.
@@ -60,12 +61,9 @@ func (l PartLimit) CheckPartCount(partition string) (interval time.Duration, ref
 // getBackfillInterval returns the time that a batch of a backfill into partition reserves. It rises with the square of the excess,
 // because the part count falls in steps of up to a hundred, and a steep start would stop and start the backfill at each.
 func (l PartLimit) getBackfillInterval(partition string) time.Duration {
-	partCount, areMergesStopped := l.CountParts(partition)
-	if !l.HasPendingMerge(partition) { // Waiting would not lower its part count.
-		partCount = 0
-	}
+	_, areMergesStopped := l.CountParts(partition)
 	startCount := l.MaxPartCount * backfillPercent / 100
-	excess := float64(max(partCount, l.CountMergeDebt())-startCount) / float64(max(l.MaxPartCount/throttleDivisor-startCount, 1))
+	excess := float64(max(l.CountWaitingParts(partition), l.CountMergeDebt())-startCount) / float64(max(l.MaxPartCount/throttleDivisor-startCount, 1))
 	if excess <= 0 || areMergesStopped {
 		return 0
 	}
