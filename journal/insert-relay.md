@@ -74,6 +74,18 @@ built parts of about 100,000 rows, and was current without a merge.
 With each merge slowed to 6.7 MB/s by a sleep, two shards took 2.5 million rows/s for 12 s and then 0.2 to 0.7 million for 34 s. No insert was refused, and the live p99 was 108 ms.
 That is one run on four busy cores. About 700 of its 4,400 batches counted as live, and were not paced, because 48 connections that wait make a small volume on six nodes.
 
+**Wrong guess: every part counts for the pacing.** Parts of over 100,000 rows are merged only near 300 parts, a hundred at a time, which takes seconds and ran as background work.
+The backfill stopped for each such merge, although cores were idle. The sources of large merges no longer count, and above 200 parts those merges have the weight of small ones.
+The two changes were measured together, on one shard with `--connections 128`:
+
+| | Every part counts | Now |
+| --- | --- | --- |
+| 8 cores, 120 million rows: time to current, s | 25.3, 18.6, 16.2 | 11.9, 12.8, 13.6 |
+| Million rows in each second of the second run | 1.3 to 17 | 7.5 to 16 |
+| 2 cores, 70 million rows: time to current, s | 16.7, 15.7, 17.3 | 16.3, 14.0, 14.3 |
+| Million rows in each second of the second run | 1.2 to 10 | 5.7 to 9.2 |
+| Its query p99, ms | 370, 355, 437 | 673, 640, 560 |
+
 ## Memory for a shard that has stopped
 
 A fixed share for each shard would leave 6 MB at 40 shards. A shard instead waits while it holds more than is free, as a port of a switch with a shared buffer does.
