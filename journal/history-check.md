@@ -29,6 +29,7 @@ The last form runs the clients against a cluster whose machines someone else bre
 | A pending drop takes effect once, in order | statements.md | It counts as successful from the end of the table's next successful drop. |
 | Dropped partitions and tables stay dropped; a repeat reloads only what was dropped | runbook.md, statements.md | Rows whose attempts all ended before a successful drop are absent after it. |
 | Bad data, an aborted body, and a token with other rows store nothing | clients.md | Never acknowledged, never visible. |
+| Each offset of a stream is stored once, and an answer that declares it consumed is true | streams.md | Two producers for each of four streams cut other batches in every attempt, while streams move. No read repeats a record. Each has what earlier successes, overlaps and reads of `system.streams` have declared consumed. After a last pass from offset 0, only voided records may be absent. |
 | The duplicate header is true | clients.md | Another attempt can have saved the batch. |
 | Old rows read an added column as its default | statements.md | A quarter of the reads, and the final ones, compare it. Old added columns are dropped, and every node gets an insert that supplies the newest one by name. |
 | Successful DDL is in effect on every node | statements.md | A script adds, drops and adds a column again, detaches, attaches, truncates and reloads. A random node must return the exact rows after each step. |
