@@ -151,7 +151,7 @@ func checkBadInput(t *testing.T, node *clustertest.Node) {
 		{"Native", "", native + native[:len(native)-5], []string{"name"}},
 		{"CSV", "gzip", gzipped[:len(gzipped)-4], []string{"gzip"}},
 		{"CSV", "zstd", validRows, []string{"zstd"}},
-		{"CSV", "", export("SELECT number, 'a', toDate(number) FROM numbers(1001)", "CSV"), []string{"1000 partitions"}},
+		{"CSV", "", export("SELECT number, 'a', toDate(number) FROM numbers(4001)", "CSV"), []string{"4000 partitions"}},
 	} {
 		_, err := node.Execute(t, client.Request{Query: "INSERT INTO bad_input FORMAT " + c.format, Data: []byte(c.data), ContentEncoding: c.encoding})
 		if err == nil || errcode.Get(err).HTTPStatus() != http.StatusBadRequest {

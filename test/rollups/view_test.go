@@ -130,8 +130,8 @@ func TestInterruptedArchiveCountsOnce(t *testing.T) {
 func TestArchiveOfManyPartitions(t *testing.T) {
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
 	runAll(t, node, createEvents, "CREATE MATERIALIZED VIEW users ENGINE = MergeTree PARTITION BY user ORDER BY tuple() AS SELECT user FROM events",
-		"INSERT INTO events (user) SELECT number FROM numbers(1001)", "TRUNCATE TABLE events")
-	expectResult(t, node, "SELECT count(), uniqExact(user) FROM users", "1001 1001")
+		"INSERT INTO events (user) SELECT number FROM numbers(4001)", "TRUNCATE TABLE events")
+	expectResult(t, node, "SELECT count(), uniqExact(user) FROM users", "4001 4001")
 }
 
 func TestInexactStatementsAreRefused(t *testing.T) {

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// maxPartitionCount bounds the parts that one insert creates. It allows years of daily partitions.
-	maxPartitionCount = 1000
+	// maxPartitionCount bounds the parts that one insert creates. It allows months of hourly partitions.
+	maxPartitionCount = 4000
 	// maxChunkBytes bounds the rows that are converted and completed at once.
 	maxChunkBytes = 32 << 20
 	// sortBytesPerRow is the memory that sorting takes. A smaller row is charged this much.
