@@ -32,4 +32,5 @@ Three processes on four shared cores, on tmpfs, 18 s of the fault:
 | Before, 2 runs | 6.0, 6.1 | 607, 611 ms | 0.9 s, again and again |
 | After, 2 runs | 20.0, 20.0 | 5, 6 ms | 0.8 and 0.9 s, once |
 
-The election took 136 ms. If the slowness follows the leadership all the same, each replica hands over at most once in 30 s.
+The election took 136 ms. A drill with all processes on two cores made no such handover, and one with `--fault slow-leader` made one, with a longest stall of 0.5 s.
+If the slowness follows the leadership all the same, each replica hands over at most once in 30 s.

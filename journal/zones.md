@@ -14,4 +14,6 @@ The cluster file knew only hosts, and `init` formed a shard from each three cons
 | The catalog's voters | Choose them by zone | Nothing to do. A voter is a shard, and answers with any two of its nodes. |
 | `cluster up` | Always zones | Only with 3 or 5 coordinators. Any other number would show a notice that the user cannot act on. |
 
+Drills of two shards with five coordinators on four cores and tmpfs, one run each, had these longest stalls: `kill-zone` 0.79 s, `freeze-zone` 0.61 s.
+
 Zones are not stored anywhere but in the cluster file, so no format depends on them.
