@@ -228,7 +228,7 @@ func (r *salvageRun) removeHeldFiles() {
 		}
 		for _, record := range r.contents[file.Name] {
 			row := r.oracle.getRow(record.key)
-			row.isSetAside = row.isSetAside || row.isUndecidable && (r.reasons[file] == replay.Conflict || r.reasons[file] == replay.Overlap)
+			row.isSetAside = row.isSetAside || row.isUndecidable && slices.Contains([]replay.Reason{replay.Conflict, replay.Overlap, replay.Superseded}, r.reasons[file])
 		}
 	}
 	r.recordCoverage("salvage command")

@@ -80,6 +80,20 @@ func TestVoidDuringInspectionForgetsOffsets(t *testing.T) {
 	}
 }
 
+// A history from part files can have consumed a batch of which it has only some partitions.
+func TestRebuiltHistorySupersedesNoFile(t *testing.T) {
+	shard := Shard{State: manifest.New(), Table: &manifest.Table{Shard: 1, Streams: schema.StreamCatalog{HomeShardCount: 1}}}
+	consume(shard.State, makeRange("s", 0, 10))
+	block := manifest.Block{BlockIdentity: manifest.BlockIdentity{Stream: makeRange("s", 2, 5)}}
+	block.IsFromFile, block.PartitionCount = true, 2
+	for rebuiltIn, expected := range []manifest.RangeCause{manifest.SupersededRange, manifest.OverlappingRange} {
+		shard.State.RebuiltIn = manifest.Epoch(rebuiltIn)
+		if actual := shard.Decide(block, manifest.Verdict{}, nil).Range.Cause; actual != expected {
+			t.Errorf("RebuiltIn %d: cause %d, expected %d", rebuiltIn, actual, expected)
+		}
+	}
+}
+
 func TestTagFollowsHighestOffsetAndMove(t *testing.T) {
 	state, table := manifest.New(), &schema.Table{ShardCount: 2}
 	newest, older := makeRange("s", 10, 20), makeRange("s", 0, 10)

@@ -78,7 +78,7 @@ func (s Shard) findRefusal(block manifest.Block) manifest.RangeRefusal {
 		gap = gaps[0]
 	}
 	switch {
-	case block.IsFromFile && gap.From >= offsets.To && s.State.VoidedAt == 0:
+	case block.IsFromFile && gap.From >= offsets.To && s.State.VoidedAt == 0 && s.State.RebuiltIn == 0: // Else rows can be absent.
 		return manifest.RangeRefusal{Cause: manifest.SupersededRange}
 	case gap.From > offsets.From || gap.To < offsets.To:
 		return manifest.RangeRefusal{Cause: manifest.OverlappingRange, Gap: gap}
