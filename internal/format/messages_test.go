@@ -107,3 +107,18 @@ func TestDamagedMessageDoesNotAffectOthers(t *testing.T) {
 		}
 	}
 }
+
+func FuzzMessagesAreIndependent(f *testing.F) {
+	f.Add(uint8(0), []byte(`{"f":"1,5","a":[1,null]`), []byte(`{"s":"x","p":[1,"x"],"f":12.500}`))
+	f.Add(uint8(1), []byte(`"1,5",s,"[1]",1,x`), []byte("12.500,\"s\n,[],1,x"))
+	f.Add(uint8(2), []byte("1\ts\t[NULL]\t(1,'x')\\"), []byte("1\t\\N\t[]\t(1,'x')"))
+	f.Add(uint8(3), []byte("12345678\x01\x00\x01\x01"), []byte("12345678\x00\x01s\x01\x01\x01\x02"))
+	fields := parseFields(f, "f Float64, s Nullable(String), a Array(Nullable(Int8)), p Tuple(UInt8, Enum8('x' = 1))")
+	f.Fuzz(func(t *testing.T, formatIndex uint8, first, second []byte) {
+		name := []string{"JSONEachRow", "CSV", "TSV", "RowBinary"}[formatIndex%4]
+		alone := slices.Concat(decodeMessages(t, name, fields, first), decodeMessages(t, name, fields, second))
+		if together := decodeMessages(t, name, fields, first, second, first); !slices.Equal(together, append(alone, alone[0])) {
+			t.Fatalf("%s: together %q, alone %q", name, together, alone)
+		}
+	})
+}

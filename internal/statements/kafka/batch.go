@@ -13,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
 )
 
 // badMessageError says that a message of suspects cannot be stored.
@@ -72,7 +73,8 @@ func (b *batchBuilder) appendRange(ctx context.Context, fetched *fetchedRange, a
 		admission.DiscardPending()
 		err := admission.ReserveDecompressed(fetched.wireBytes + sizeBytes)
 		if err == nil {
-			err = b.appendMessages(ctx, records)
+			// A message that ended the process would end that of each replica in turn.
+			err = operator.CatchPanic(func() error { return b.appendMessages(ctx, records) })
 		}
 		if _, isLocated := errors.AsType[*badMessageError](err); err == nil || isLocated || ctx.Err() != nil || errcode.IsRetryable(err) || len(records) == 0 {
 			return err
