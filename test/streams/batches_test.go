@@ -24,7 +24,7 @@ func TestBatches(t *testing.T) {
 	for name, run := range map[string]func(*fixture){
 		"overlap": testOverlap, "gaps": testGaps, "no rows": testBatchWithoutRows, "invalid": testInvalidBatches, "native": testNativeClient,
 		"spread": testPartitionsSpread, "move": testMove, "two producers": testTwoProducersDuringMoves, "abandoned move": testAbandonedMove,
-		"drop": testDropAndBackup, "ttl": testTTL,
+		"drop": testDropAndBackup, "ttl": testTTL, "view": testMaterializedView,
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(&fixture{Cluster: shared.Cluster, t: t, node: shared.Nodes[rand.N(len(shared.Nodes))]})
@@ -247,6 +247,35 @@ func testDropAndBackup(f *fixture) {
 		f.query("ALTER TABLE dropped ON CLUSTER default ATTACH BACKUP 'before'")
 		f.requireResult("SELECT count(), uniqExact(id) FROM dropped", "10\t10")
 	}
+}
+
+// A drop of the source closes its partitions to inserts while it archives the view's rows.
+func testMaterializedView(f *fixture) {
+	f.query("CREATE TABLE viewed AS events")
+	f.query("CREATE MATERIALIZED VIEW totals ENGINE = SummingMergeTree ORDER BY id AS SELECT id, count() AS copies FROM viewed GROUP BY id")
+	var isDone atomic.Bool
+	var producer sync.WaitGroup
+	var end atomic.Int64
+	producer.Go(func() {
+		for next := 0; !isDone.Load(); next += 5 {
+			for range 2 {
+				if _, err := f.node.ExecuteWithRetries(f.t, useTable(buildBatch("s", next, next+5), "viewed")); err != nil && !errcode.Is(err, errcode.DuplicateDataPart) {
+					f.t.Error(err)
+					return
+				}
+			}
+			end.Store(int64(next + 5))
+		}
+	})
+	stopProducer := func() { isDone.Store(true); producer.Wait() }
+	defer stopProducer()
+	for index, statement := range []string{"ALTER TABLE viewed DROP PARTITION 0", "TRUNCATE TABLE viewed"} {
+		f.query(fmt.Sprintf("ALTER TABLE viewed MOVE STREAM 's' TO SHARD %d", index+1))
+		f.node.WaitForResult(f.t, fmt.Sprintf("SELECT max(id) > %d FROM viewed", end.Load()+10), "1")
+		f.query(statement)
+	}
+	stopProducer()
+	f.node.WaitForResult(f.t, "SELECT sum(copies), uniqExact(id) FROM totals", fmt.Sprintf("%[1]d\t%[1]d", end.Load()))
 }
 
 func testTTL(f *fixture) {
