@@ -26,10 +26,12 @@ Throughput for 40 kB on one core of a busy Zen 5:
 
 Each record has a 64-bit seed, so the key survives exactly as long as the rows. An attempt first reads the last record of its token, and hashes
 under that seed, or with SHA-256 if the record has none. Without a record it derives the seed from the token and the catalog's key, so concurrent attempts agree.
-The lookup reads the node's own journal, or is one call to the leader. Inserts without a token, and `INSERT ... SELECT`, keep SHA-256.
+The lookup reads the node's own journal, or is one call to the leader. A table that was created under the present key needs none, which keeps a round trip
+out of every live insert. Inserts without a token, and `INSERT ... SELECT`, keep SHA-256.
 
 ## Costs
 
 - An entry and a block ID record grow by 10 bytes for each insert. A part does not grow.
 - Two records with different seeds match by XXH3 alone. That needs a record from before finalization or from a lost catalog key, and then either a failed
-  lookup, or a salvage or a backup that returns it after the token was used again. A retry is then still a duplicate, but so is a constructed collision.
+  lookup, or a salvage or a backup that returns it after the token was used again. One string that serves both as
+  `insert_fallback_token` under deduplication by content and as `insert_deduplication_token` has two seeds too. A retry is then still a duplicate, but so is a constructed collision.

@@ -38,6 +38,8 @@ type Deduplication struct {
 	// EarlierColumns has one element for each ALTER that dropped a default such as now(), or one that derives from it: all columns
 	// with such a default before that ALTER, and the columns that they read.
 	EarlierColumns [][]Column `json:"earlier_columns,omitempty"`
+	// DigestKeyID is the ComputeDigestKeyID of the catalog's key when the table was created, or 0 before cluster format version 4.
+	DigestKeyID uint32 `json:"digest_key_id,omitempty"`
 }
 
 // HasChangedColumns reports whether an ALTER has added or dropped a column that an insert can supply.

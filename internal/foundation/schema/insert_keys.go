@@ -1,5 +1,10 @@
 package schema
 
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
 // Digest is the first half of a SHA-256 hash. Zero means unknown.
 type Digest [16]byte
 
@@ -42,4 +47,22 @@ type keyID [len(Digest{}) / 2]byte
 // of the code of its values under that key. Another code under the same key proves other values. Under another key it proves nothing.
 func MakeKeyedDigest(key, code Digest) Digest {
 	return Digest(append(key[:len(keyID{})], code[len(keyID{}):]...))
+}
+
+// DeriveDigestKey returns the key for the secret of a catalog, or nil if that is empty.
+func DeriveDigestKey(secret string) *[16]byte {
+	if secret == "" {
+		return nil
+	}
+	key := sha256.Sum256([]byte(secret))
+	return (*[16]byte)(key[:])
+}
+
+// ComputeDigestKeyID returns a public name of key. It is 0 only for nil.
+func ComputeDigestKeyID(key *[16]byte) uint32 {
+	if key == nil {
+		return 0
+	}
+	sum := sha256.Sum256(key[:])
+	return max(binary.LittleEndian.Uint32(sum[:]), 1)
 }

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"crypto/sha256"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
@@ -17,14 +16,7 @@ func (c *Catalog) GetPassedFenceVersion(tableUUID string) uint64 {
 }
 
 // GetDigestKey returns the key from ddl.State.DigestKey, or nil if that is empty.
-func (c *Catalog) GetDigestKey() *[16]byte {
-	secret := c.GetState().DigestKey
-	if secret == "" {
-		return nil
-	}
-	key := sha256.Sum256([]byte(secret))
-	return (*[16]byte)(key[:])
-}
+func (c *Catalog) GetDigestKey() *[16]byte { return schema.DeriveDigestKey(c.GetState().DigestKey) }
 
 // RecordPassedFence records that all shards have passed the fence of definition.
 func (c *Catalog) RecordPassedFence(ctx context.Context, definition *schema.Table) error {

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
 )
@@ -17,10 +18,15 @@ func (i *Insert) selectDigestSeed() uint64 {
 		return 0
 	}
 	token := i.input.GetToken()
+	derivedSeed := insertid.DeriveDigestSeed(clusterKey, token)
+	// Such a table has records with another seed only from an insert_fallback_token under deduplication by content.
+	if i.table.Deduplication.DigestKeyID == schema.ComputeDigestKeyID(clusterKey) {
+		return derivedSeed
+	}
 	blockID := identity.MakeTokenID(token)
 	request := i.makeRequest(insertid.Identity{RoutingID: blockID})
 	if seed, hasRecord := i.service.config.Shards.FindDigestSeed(i.ctx, request.GetGroup(), blockID); hasRecord {
 		return seed
 	}
-	return insertid.DeriveDigestSeed(clusterKey, token)
+	return derivedSeed
 }

@@ -280,6 +280,7 @@ func (p *planner) createTable(statement *sql.CreateTable) error {
 		return err
 	}
 	definition.UUID, definition.Database, definition.Name, definition.ShardCount = p.UUID, name.Database, name.Name, p.ShardCount
+	definition.Deduplication.DigestKeyID = schema.ComputeDigestKeyID(schema.DeriveDigestKey(p.state.DigestKey))
 	p.recordFunctionVersions(definition, &schema.Table{}, true)
 	if err := cmp.Or(validateTable(definition, &schema.Table{}), p.requireKnownFunctions(definition), p.checkCollapsing(definition, &schema.Table{}), p.checkProjections(definition)); err != nil {
 		return err
