@@ -1,6 +1,7 @@
 package ingest_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/base64"
 	"fmt"
@@ -193,6 +194,35 @@ func TestRelayedInsertEqualsDirectOne(t *testing.T) {
 	if _, err := origin.ExecuteWithRetries(t, request); err == nil || !strings.Contains(err.Error(), "row 2") {
 		t.Errorf("bad data: error %v, expected one that names row 2", err)
 	}
+}
+
+func TestBatchOfStreamIsRelayed(t *testing.T) {
+	t.Parallel()
+	nodes := clustertest.Start(t, localcluster.Options{Shards: 2, Coordinators: 1}).Nodes
+	replaceTable(t, nodes[0], relayTable)
+	data, batchCount := []byte(formatPayloads(relayedRowCount)), 0
+	makeRequest := func(index int) client.Request {
+		return client.Request{Query: "INSERT INTO t FORMAT TSV", Data: data, Settings: map[string]string{
+			"insert_stream": "events", "insert_stream_from": fmt.Sprint(index * relayedRowCount), "insert_stream_to": fmt.Sprint((index + 1) * relayedRowCount),
+		}}
+	}
+	clustertest.WaitUntil(t, "a replica answers a relay", func() error {
+		origin := nodes[batchCount%2*3] // One of the two is outside the shard of the stream.
+		origin.MustExecuteWithRetries(t, makeRequest(batchCount))
+		if batchCount++; readMetric(t, origin, answeredRelays) == 0 {
+			return fmt.Errorf("none of %d batches was relayed", batchCount)
+		}
+		return nil
+	})
+	for _, origin := range []*clustertest.Node{nodes[0], nodes[3]} {
+		origin.MustExecuteWithRetries(t, makeRequest(batchCount-1))
+		blank := makeRequest(batchCount)
+		blank.Query, blank.Data = "INSERT INTO t FORMAT JSONEachRow", bytes.Repeat([]byte{' '}, len(data))
+		if _, err := origin.ExecuteWithRetries(t, blank); !errcode.Is(err, errcode.NoDataToInsert) {
+			t.Errorf("a batch of white space through %s: error %v, expected code %d", origin.Name, err, errcode.NoDataToInsert)
+		}
+	}
+	nodes[0].WaitForResult(t, "SELECT count() FROM t", fmt.Sprint(batchCount*relayedRowCount))
 }
 
 // checkRelayedInserts sends rows to origin until a replica has answered a relay. sendDirectly reaches that shard without one.

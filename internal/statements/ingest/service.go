@@ -3,6 +3,7 @@
 // An insert passes through these stages, on the node that received it:
 //
 //	admission.go  waits for memory, and holds a CPU slot while it decodes
+//	charges.go    counts the memory that the insert uses from then on
 //	lanes.go      separates live inserts from backfills
 //	relay.go      hands the undecoded input of a backfill to a replica of its shard, which runs the other stages
 //	rows.go       converts, completes and hashes each batch, and splits it by partition
