@@ -14,11 +14,12 @@ All five mechanisms are removed. [The relay's entry](insert-relay.md) has measur
 | A task's deadline advanced by four times its slot time. | The first 100 ms run in the order of arrival, and then tasks take turns. Scans always do. | With scans of 2 s at four times the capacity, and the admission below, 14 of 200 exceeded their client's 15 s and 39 finished. Taking turns, none does and about 50 finish. |
 | Up to 1,000 scans waited. | The two stages of admission and the refusal after 5 s of the scan slots remain, inside the scheduler. | Without them every query of an overloaded node times out. |
 | A class that was ahead gave its slot up at the next call. | At the end of its time slice of 4 ms | A streamed scan releases its slot after each block. Beside a long scan, 100 small parts took 388 ms in place of under 20. |
+| Any number of workers could resume out of turn. | One beyond the slots | The inserts that a batch frees are admitted together, and their data arrives together. Four busy cores showed no change in the live p99. |
 | The task counted its slots, and `Suspend` relied on the caller holding one. | Each goroutine has a `Worker`, whose release is idempotent. | Only scans take slots, so the operators need no hooks. |
 | The node delayed backfills for its own merges. | The leader of the shard does. | The node is usually in another shard. |
 | A flow was a backfill above 4 MiB. | Above 2 MiB for each core, and at least 4 | Ten times the live rate would otherwise count as a backfill on eight cores. |
 
-The first and third figures are from the package's tests, on a simulated clock.
+The figures of the table are from the package's tests, on a simulated clock.
 
 ## Limits
 

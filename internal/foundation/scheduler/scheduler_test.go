@@ -165,3 +165,29 @@ func TestBlockedWorkerLeavesItsSlot(t *testing.T) {
 		}
 	})
 }
+
+// Each worker takes a slot only to begin a read, and the data of all arrives at once.
+func TestResumingWorkersDoNotAllRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slotCount = 2
+		s := New(slotCount)
+		var workers sync.WaitGroup
+		for range 20 {
+			workers.Go(func() {
+				worker := s.NewTask(Bulk, time.Now()).NewWorker()
+				for range 2 {
+					if err := worker.Acquire(t.Context()); err != nil {
+						t.Error(err)
+					}
+					if runningCount := s.GetLoad(Bulk).RunningCount; runningCount > slotCount+1 {
+						t.Errorf("%d workers run, expected at most %d", runningCount, slotCount+1)
+					}
+					time.Sleep(stepTime)
+					worker.Release()
+					time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+				}
+			})
+		}
+		workers.Wait()
+	})
+}

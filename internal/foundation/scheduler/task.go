@@ -58,8 +58,8 @@ func (t *Task) NewWorker() *Worker { return &Worker{task: t, granted: make(chan 
 // Acquire returns when w holds a slot. A holder calls it again every few milliseconds, so that more urgent work can run
 // first, and must not hold a lock that such work needs. After an error w holds no slot.
 //
-// A worker that has released its slot within its time slice takes one back out of turn. Otherwise it would wait for the
-// time slice of another worker after each read from the network.
+// A worker that has released its slot within its time slice takes one back out of turn, unless the slots are overcommitted
+// already. Otherwise it would wait for the time slice of another worker after each read from the network.
 func (w *Worker) Acquire(ctx context.Context) error {
 	if w == nil {
 		return nil
@@ -70,7 +70,7 @@ func (w *Worker) Acquire(ctx context.Context) error {
 	}
 	s.mutex.Lock()
 	now := time.Now()
-	if !w.hasSlot && w.remainingTime > 0 {
+	if !w.hasSlot && w.remainingTime > 0 && len(s.running) <= s.slotCount {
 		defer s.mutex.Unlock()
 		w.takeSlot(now)
 		s.dispatch(now)
