@@ -57,7 +57,11 @@ func (t *Type) ListTimeZones() (names []string) {
 	if t.TimeZone != "" {
 		names = []string{t.TimeZone}
 	}
-	for _, element := range t.Elements {
+	elements := t.Elements
+	if t.State != nil {
+		elements = t.State.Arguments
+	}
+	for _, element := range elements {
 		names = append(names, element.ListTimeZones()...)
 	}
 	return names

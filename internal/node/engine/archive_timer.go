@@ -13,8 +13,8 @@ import (
 const (
 	// archiveInterval bounds the inserts from which a read derives rows. Each archive adds two small entries to the catalog.
 	archiveInterval = 30 * time.Minute
-	// expiryArchiveInterval replaces it while the TTL waits for an archive.
-	expiryArchiveInterval = 5 * time.Minute
+	// While the TTL waits for an archive, the interval grows from 0 to maximumExpiryInterval with each one that the node starts.
+	maximumExpiryInterval = 5 * time.Minute
 	// abandonedArchiveAge is the time after which a pending archive or a seal is taken to have lost its statement.
 	abandonedArchiveAge  = 20 * time.Second
 	archiveCheckInterval = 2 * time.Second
@@ -26,9 +26,9 @@ const (
 type archiveClock struct {
 	pendingVersion, sealVersion uint64
 	// stepTime is that of the last change of those versions, or of the last attempt to finish them.
-	stepTime time.Time
-	// archiveTime is that of the last archive or check. expiryTime is zero until this node has seen an archive.
-	archiveTime, expiryTime time.Time
+	stepTime       time.Time
+	archiveTime    time.Time // Of the last archive, or of the last check for inserts.
+	expiryInterval time.Duration
 }
 
 // RunArchives starts the archives that no statement asks for, until ctx ends. delayedExpiries delivers the UUIDs of the tables whose TTL
@@ -71,23 +71,25 @@ func (e *Engine) runDueArchive(ctx context.Context, source *schema.Table, clock 
 	}
 	if pendingVersion != clock.pendingVersion || sealVersion != clock.sealVersion {
 		clock.pendingVersion, clock.sealVersion, clock.stepTime, clock.archiveTime = pendingVersion, sealVersion, now, now
-		if sealVersion == 0 && pendingVersion != 0 {
-			clock.expiryTime = now
-		}
 	}
 	isAbandoned := now.Sub(clock.stepTime) > abandonedArchiveAge
 	switch {
 	case isAbandoned && (sealVersion != 0 && e.node.Shard == 1 || pendingVersion != 0 && isFirstNode):
-		err := e.finishArchive(ctx, source.UUID)
+		finishContext := ctx
+		if sealVersion != 0 { // A replica that does not answer must not keep inserts out for long.
+			finishContext, cancel = context.WithTimeout(ctx, abandonedArchiveAge)
+			defer cancel()
+		}
+		err := e.finishArchive(finishContext, source.UUID)
 		if clock.stepTime = time.Now(); sealVersion != 0 && (pendingVersion == 0 || err != nil) {
 			return e.removeSeal(ctx, source)
 		}
 		return err
 	case pendingVersion != 0 || sealVersion != 0:
-	case isExpiryDelayed && now.Sub(clock.expiryTime) > expiryArchiveInterval:
+	case isExpiryDelayed && now.Sub(clock.archiveTime) >= clock.expiryInterval:
 		err := e.archiveViews(ctx, source.UUID, nil)
 		if err == nil {
-			clock.expiryTime = now
+			clock.archiveTime, clock.expiryInterval = now, min(2*clock.expiryInterval+archiveCheckInterval, maximumExpiryInterval)
 		}
 		return err
 	case isFirstNode && now.Sub(clock.archiveTime) > archiveInterval:

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/hashtable"
 	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/sql/aggregate"
@@ -46,6 +47,9 @@ func (s *Store) writeSpan(ctx context.Context, c *cache, name fileName, input *p
 	defer w.worker.Release()
 	w.resetGroups()
 	err := operator.CatchPanic(func() error {
+		if err := s.config.FS.MkdirAll(c.directory, durable.DirectoryMode); err != nil { // An operator can have deleted it.
+			return err
+		}
 		if err := w.addInput(ctx, input); err != nil || !w.hasInput && w.rowCounts != nil {
 			return err
 		}
