@@ -10,3 +10,5 @@ One machine with 32 cores holds about five shards at their real rate. They share
 4. Do the five large queries finish on the drill's 3.4 billion rows?
 
 The first and the last need all 40 shards: 120 storage machines with 2 cores, 5 coordinators and 20 generators with 4. 76083bc runs once on the same machines.
+
+The same machines then run 999 nodes, which saturate one machine even when idle: do writes resume within 10 s with TLS, and what does a query over 333 shards cost?
