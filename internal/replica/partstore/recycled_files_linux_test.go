@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
@@ -32,6 +33,13 @@ func newRecyclingFixture(t *testing.T) recyclingFixture {
 	}, &replication.Disk{})
 	require.NoError(t, err)
 	t.Cleanup(s.Close)
+	probe, err := os.Create(s.GetPath("probe"))
+	require.NoError(t, err)
+	_, leaseError := unix.FcntlInt(probe.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+	require.NoError(t, probe.Close())
+	if leaseError != nil {
+		t.Skipf("the file system has no leases: %v", leaseError)
+	}
 	return recyclingFixture{s, t}
 }
 
