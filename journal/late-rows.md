@@ -55,7 +55,19 @@ Sending all inserts to one node would halve the parts again. By the profile, tha
 
 ## Result
 
-RESULT
+`lodestone drill --reference --pin --parts 300 --prepare-mib 2200` with stages of 1 to 2 s, with and without `--late-fraction 0.05`, in three alternating runs on a
+quiet 32-core AMD EPYC with one disk. Each node has two cores. Every row was verified, and no insert was refused for overload.
+
+| Figure | 30 million rows in one partition | With late rows | 10 million rows, `--zipf-loaders` | With late rows |
+| --- | --- | --- | --- | --- |
+| Time to current, s | 8.8, 6.9, 7.5 | 46.3, 45.3, 44.5 | 5.6, 4.9, 5.1 | 24.1, 24.1, 23.8 |
+| CPU-seconds per million rows | 1.49, 1.10, 1.12 | 8.69, 8.39, 8.26 | 1.94, 1.70, 1.68 | 11.6, 11.6, 11.6 |
+| Live insert p99 in the drain, ms | 132, 58, 89 | 896, 1,031, 811 | 43, 54, 35 | 484, 541, 553 |
+| Dashboard p99, ms | 244, 208, 292 | 648, 550, 599 | 119, 102, 71 | 373, 448, 524 |
+| Peak memory of a node, MiB | 761, 713, 717 | 1,560, 1,567, 1,619 | 516, 549, 554 | 1,129, 1,101, 1,086 |
+
+**Late rows take 6.0 times as long, and 4.7 times with Zipf loaders.** The 5 inserts a second of the problem keep their rate, at a p99 of at most 220 ms and with 11,000 to 27,000 parts.
+Inserts of a million rows have fewer parts for each row, and took 4.2 CPU-seconds per million rows in one run on the busy machine. The limit of an insert rose from 1,000 partitions to 4,000 for them.
 
 ## What still grows with the table
 
