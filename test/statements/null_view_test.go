@@ -52,7 +52,11 @@ func TestViewsOfNullTableStoreEachInsertOnce(t *testing.T) {
 	expectError(t, node, fmt.Sprintf(batch, 0, 1, "bad"), errcode.NotImplemented, "exactly one view")
 	runStatements(t, node, "DROP VIEW rejected", fmt.Sprintf(batch, 0, 1, "bad"), fmt.Sprintf(batch, 1, 2, `{"floors": [3]}`), fmt.Sprintf(batch, 1, 2, `{"floors": [3]}`))
 	expectError(t, node, fmt.Sprintf(batch, 0, 3, `{"floors": [3]}`), errcode.DuplicateDataPart, "offset")
-	expectResult(t, node, "SELECT count() FROM bids", "7")
+	// A request that has lost its body consumes no offsets.
+	const bodiless = "INSERT INTO messages (body) SETTINGS insert_stream = 's', insert_stream_from = %d, insert_stream_to = %d, insert_stream_is_empty = %d FORMAT CSV"
+	expectError(t, node, fmt.Sprintf(bodiless, 2, 4, 0), errcode.NoDataToInsert, "insert_stream_is_empty")
+	runStatements(t, node, fmt.Sprintf(batch, 2, 4, `{"floors": [4]}`), fmt.Sprintf(bodiless, 4, 6, 1))
+	expectResult(t, node, "SELECT (SELECT count() FROM bids), next_offset FROM system.streams", "8 6")
 	expectResult(t, node, "SHOW TABLES", "bids, bids_view, messages")
 }
 

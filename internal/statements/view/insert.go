@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/statements/catalog"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
@@ -73,14 +74,13 @@ func (i *Input) BeginInsert(ctx context.Context, options ingest.Options) (*inges
 	if definition.Engine != schema.NullEngine {
 		return nil, errcode.New(errcode.NotImplemented, "an INSERT into the Kafka table %s is not supported; send messages to its topic", ddl.GetName(definition))
 	}
-	isStream := options.Stream != schema.StreamRange{}
-	if isStream && len(i.Views) != 1 {
+	if options.Stream != (schema.StreamRange{}) && len(i.Views) != 1 {
 		err := errcode.New(errcode.NotImplemented, "insert_stream needs exactly one view of the Null table %s, whose target keeps the offsets, but it has %d",
 			ddl.GetName(definition), len(i.Views))
 		_, confirmError := i.confirmCurrent(ctx, err)
 		return nil, cmp.Or(confirmError, err)
 	}
-	sink := &viewSink{ctx: ctx, input: i, isStream: isStream, mustBeEmpty: options.MustBeEmpty, hasIdentity: options.Token != "" || options.FallbackToken != ""}
+	sink := &viewSink{ctx: ctx, input: i, mustBeEmpty: options.MustBeEmpty}
 	for _, view := range i.Views {
 		if err := sink.addView(view, options); err != nil {
 			sink.Abort()
@@ -104,11 +104,9 @@ func (i *Input) BeginInsert(ctx context.Context, options ingest.Options) (*inges
 type viewSink struct {
 	ctx         context.Context
 	input       *Input
-	hasIdentity bool // A retry is recognized.
-	// isStream says that the only writer commits offsets, also without rows.
-	isStream, mustBeEmpty bool
-	writers               []viewWriter
-	hasRows               bool
+	mustBeEmpty bool
+	writers     []viewWriter
+	hasRows     bool
 }
 
 type viewWriter struct {
@@ -137,6 +135,13 @@ func (s *viewSink) addView(view *schema.Table, options ingest.Options) error {
 	return nil
 }
 
+func (s *viewSink) GetIdentityKind() identity.Kind {
+	if len(s.writers) == 0 {
+		return identity.Random
+	}
+	return s.writers[0].insert.GetIdentityKind()
+}
+
 func (s *viewSink) Append(block *column.Block) error {
 	if s.hasRows = true; s.mustBeEmpty {
 		return errcode.New(errcode.BadArguments, "insert_stream_is_empty is 1, but the batch has rows")
@@ -154,7 +159,7 @@ func (s *viewSink) Append(block *column.Block) error {
 }
 
 func (s *viewSink) Commit(ctx context.Context) (ingest.Result, error) {
-	if s.isStream {
+	if s.GetIdentityKind() == identity.Stream { // The only writer commits its offsets, also without rows.
 		return s.writers[0].insert.Commit(ctx)
 	}
 	results := make([]ingest.Result, len(s.writers))
@@ -170,7 +175,7 @@ func (s *viewSink) Commit(ctx context.Context) (ingest.Result, error) {
 	switch {
 	case failedIndex >= 0 && savedIndex >= 0: // Any other code would say that nothing was stored.
 		advice := "a retry with the same token completes the insert"
-		if !s.hasIdentity {
+		if s.GetIdentityKind() == identity.Random {
 			advice = "without an insert_deduplication_token, a retry stores the former again"
 		}
 		return ingest.Result{}, errcode.New(errcode.UnknownStatusOfInsert, "the view %s has saved its rows, but %s has failed; %s: %s",

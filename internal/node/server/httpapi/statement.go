@@ -193,13 +193,13 @@ func (x *statement) runInsert(parsed *sql.Insert, dataPrefix string) error {
 	if err != nil {
 		return insert.ExplainRefusal(err)
 	}
-	if insert.Input().Kind == identity.Random {
+	if insert.GetIdentityKind() == identity.Random {
 		if err := x.checkRepeatedInsert(); err != nil {
 			return err
 		}
 	}
 	// After a dropped connection, some clients repeat an insert without its body and trust the status.
-	isStream := insert.Input().Kind == identity.Stream
+	isStream := insert.GetIdentityKind() == identity.Stream
 	if isStream && !hasContent && !insert.HasRows() && !x.settings.InsertStreamIsEmpty {
 		return errcode.New(errcode.NoDataToInsert, "the INSERT has no data; to consume offsets without rows, set insert_stream_is_empty = 1")
 	}
