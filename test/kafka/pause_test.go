@@ -4,7 +4,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 
 	"lodestone.example/lodestone.git/internal/clients/kafkaload"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
@@ -102,4 +104,13 @@ func TestLostOffsetsPause(t *testing.T) {
 	f.waitFor("SELECT count() FROM events", "15")
 	f.followAdvice("it was deleted and created again")
 	recreated.waitForAllIDs()
+}
+
+func TestBrokerWithoutTopicIDsIsRefused(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{}, kfake.MaxVersions(kversion.V3_0_0()))
+	events := f.createTopic("events", 1, nil)
+	events.sendNumbered(0, 1, kafkaload.Plain)
+	events.consumeIDs()
+	f.waitFor("SELECT state, last_exception LIKE '%Kafka 3.1 or later', (SELECT count() FROM events) FROM "+consumers, "failing 1 0")
 }
