@@ -60,6 +60,20 @@ func TestViewsOfNullTableStoreEachInsertOnce(t *testing.T) {
 	expectResult(t, node, "SHOW TABLES", "bids, bids_view, messages")
 }
 
+func TestTokenWithOtherRowsIsRefusedByAllViews(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes[0]
+	const insert = "INSERT INTO input SETTINGS insert_deduplication_token = 'first' VALUES "
+	runStatements(t, node, "CREATE TABLE input (id UInt8) ENGINE = Null", "CREATE MATERIALIZED VIEW low ORDER BY id AS SELECT id FROM input WHERE id < 100", insert+"(1)")
+	expectError(t, node, insert+"(101)", errcode.IncorrectData, "view default.low")
+	runStatements(t, node, "CREATE MATERIALIZED VIEW high ORDER BY id AS SELECT id FROM input WHERE id >= 100")
+	for _, values := range []string{"(101)", "(2), (102)"} {
+		expectError(t, node, insert+values, errcode.IncorrectData, "view default.low")
+	}
+	runStatements(t, node, insert+"(1)")
+	expectResult(t, node, "SELECT (SELECT count() FROM low), (SELECT count() FROM high)", "1 0")
+}
+
 func TestNullTableTakesNativeBlocks(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]

@@ -1,10 +1,14 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/identity"
+	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
 // Sink takes the rows of an insert into a table that stores none.
@@ -47,4 +51,23 @@ func (i *Insert) commitSink(ctx context.Context) (Result, error) {
 	}
 	i.result.Duplicate = saved.Duplicate
 	return i.result, nil
+}
+
+// CheckToken returns shard.ErrTokenConflict if the token of a complete insert, with or without rows, is saved with other values.
+// It writes nothing, so a sink can check all its inserts before it commits one.
+func (i *Insert) CheckToken(ctx context.Context) error {
+	if i.input.Kind != identity.Token {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, insertTimeout)
+	defer cancel()
+	request := i.makeRequest(i.hasher.MakeTokenIdentity())
+	switch result, _ := request.LookUp(ctx, i.service.config.Shards); {
+	case errcode.Is(result.Err, shard.VersionPassed):
+		_, err := i.resolveAgain(ctx, result.Err) // The retry then has the current definition.
+		return cmp.Or(err, i.createOutdatedError())
+	case errors.Is(result.Err, shard.ErrTokenConflict) || errcode.IsRetryable(result.Err):
+		return result.Err
+	}
+	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/identity"
+	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/statements/catalog"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
@@ -152,15 +153,38 @@ func (s *viewSink) Append(block *column.Block) error {
 			return block.Vectors[slices.IndexFunc(columns, func(c schema.Column) bool { return c.Name == field.Name })]
 		})}
 		if err := w.transform.Apply(s.ctx, input, func(output *column.Block) error { return w.insert.AppendCopy(w.transform.OutputFields, output) }); err != nil {
-			return fmt.Errorf("view %s: %w", ddl.GetName(w.view), err)
+			return w.explainError(err)
 		}
 	}
 	return nil
 }
 
+// checkTokens keeps one view from storing an insert whose token another view has saved with other rows.
+func (s *viewSink) checkTokens(ctx context.Context) error {
+	if !s.hasRows || len(s.writers) == 1 && s.writers[0].insert.HasRows() { // That commit is the check.
+		return nil
+	}
+	return cmp.Or(wait.RunAll(len(s.writers)+1, len(s.writers), func(index int) error {
+		return s.writers[index].explainError(s.writers[index].insert.CheckToken(ctx))
+	})...)
+}
+
+func (w viewWriter) explainError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, shard.ErrTokenConflict):
+		return fmt.Errorf("view %s: %w; if the view has changed since an earlier attempt, that attempt is saved in it", ddl.GetName(w.view), err)
+	}
+	return fmt.Errorf("view %s: %w", ddl.GetName(w.view), err)
+}
+
 func (s *viewSink) Commit(ctx context.Context) (ingest.Result, error) {
 	if s.GetIdentityKind() == identity.Stream { // The only writer commits its offsets, also without rows.
 		return s.writers[0].insert.Commit(ctx)
+	}
+	if err := s.checkTokens(ctx); err != nil {
+		return ingest.Result{}, err
 	}
 	results := make([]ingest.Result, len(s.writers))
 	errs := wait.RunAll(len(s.writers)+1, len(s.writers), func(index int) (err error) {
@@ -181,7 +205,7 @@ func (s *viewSink) Commit(ctx context.Context) (ingest.Result, error) {
 		return ingest.Result{}, errcode.New(errcode.UnknownStatusOfInsert, "the view %s has saved its rows, but %s has failed; %s: %s",
 			ddl.GetName(s.writers[savedIndex].view), ddl.GetName(s.writers[failedIndex].view), advice, errs[failedIndex].Error())
 	case failedIndex >= 0:
-		return ingest.Result{}, fmt.Errorf("view %s: %w", ddl.GetName(s.writers[failedIndex].view), errs[failedIndex])
+		return ingest.Result{}, s.writers[failedIndex].explainError(errs[failedIndex])
 	case savedIndex >= 0 || !s.hasRows:
 		return ingest.Result{}, nil
 	}
