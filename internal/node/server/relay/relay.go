@@ -32,9 +32,13 @@ const relayTimeout = 30 * time.Second
 // insertMethod answers with a reply, takes the input unless that declines, and answers with another reply.
 var insertMethod = peer.NewStreamMethod[request]("relay.insert")
 
-var relayedInserts = promauto.NewCounterVec(prometheus.CounterOpts{
-	Name: "lodestone_relayed_inserts_total", Help: "Inserts whose input this node passed to a replica of their shard, by what the replica did.",
-}, []string{"outcome"})
+var (
+	relayedInserts = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "lodestone_relayed_inserts_total", Help: "Inserts whose input this node passed to a replica of their shard, by what the replica did.",
+	}, []string{"outcome"})
+	answeredInserts, declinedInserts = relayedInserts.WithLabelValues("answered"), relayedInserts.WithLabelValues("declined")
+	unreachableInserts, lostInserts  = relayedInserts.WithLabelValues("unreachable"), relayedInserts.WithLabelValues("lost")
+)
 
 // Input describes the bytes of an insert.
 type Input struct {
@@ -100,27 +104,26 @@ func (r *Relay) Send(ctx context.Context, insert *ingest.Insert, admission *inge
 	shardNumber, origin := insert.BeginRelay(admission)
 	nodeName := r.replicas.selectReplica(r.config.Topology.GetReplicas(shardNumber))
 	if nodeName == "" {
-		relayedInserts.WithLabelValues("unreachable").Inc()
+		unreachableInserts.Inc()
 		return false
 	}
 	answer, hasSentData, err := r.callReplica(ctx, nodeName, &request{
 		Origin: origin, User: session.User, Database: session.Database, Settings: session.Settings, Parameters: session.Parameters,
 		QueryText: session.QueryText, Input: input, SizeBytes: int64(len(data)),
 	}, data)
-	outcome := "answered"
 	switch hasFailed := errors.Is(err, peer.ErrTransport) || errors.Is(err, peer.ErrNotSent); {
 	case hasFailed && hasSentData:
-		outcome = "lost"
+		lostInserts.Inc()
 		insert.RecordLostRelay(err)
 	case hasFailed:
-		outcome = "unreachable"
+		unreachableInserts.Inc()
 	case err == nil && answer.IsDeclined:
-		outcome = "declined"
+		declinedInserts.Inc()
 	default:
+		answeredInserts.Inc()
 		insert.FinishRelay(answer.Result, err)
 		isAnswered = true
 	}
-	relayedInserts.WithLabelValues(outcome).Inc()
 	return isAnswered
 }
 
