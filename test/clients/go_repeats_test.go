@@ -101,6 +101,24 @@ func (*halfOpenSocket) Close() error { return nil }
 
 func TestRepeatedSendIsRefusedWhileFirstConnectionIsHalfOpen(t *testing.T) {
 	t.Parallel()
+	t.Run("token", func(t *testing.T) { testSendBesideHalfOpenConnection(withToken(t.Context(), 0), t) })
+	t.Run("stream", func(t *testing.T) { testSendBesideHalfOpenConnection(withStreamOffsets(t.Context()), t) })
+}
+
+func withStreamOffsets(ctx context.Context) context.Context {
+	return clickhouse.Context(ctx, clickhouse.WithSettings(clickhouse.Settings{"insert_stream": "s", "insert_stream_from": 0, "insert_stream_to": 4}))
+}
+
+// With that option, the driver sends an empty insert with the same settings before the rows.
+func TestReleasedConnectionConsumesNoOffsets(t *testing.T) {
+	t.Parallel()
+	node := startSmallNode(t)
+	createWritableTable(t, node, "MergeTree")
+	require.NoError(t, prepareFlushedBatch(withStreamOffsets(t.Context()), t, node, []int{4}, driver.WithReleaseConnection()).Send())
+	expectSum(t, node, 4)
+}
+
+func testSendBesideHalfOpenConnection(ctx context.Context, t *testing.T) {
 	node := startSmallNode(t)
 	createWritableTable(t, node, "MergeTree")
 	var lastSocket *halfOpenSocket
@@ -114,7 +132,6 @@ func TestRepeatedSendIsRefusedWhileFirstConnectionIsHalfOpen(t *testing.T) {
 		lastSocket = &halfOpenSocket{Conn: socket}
 		return lastSocket, nil
 	}
-	ctx := withToken(t.Context(), 0)
 	batch, err := openConnection(t, options).PrepareBatch(ctx, "INSERT INTO MergeTree")
 	require.NoError(t, err)
 	require.NoError(t, batch.Column(0).Append([]uint8{1, 1, 1}))

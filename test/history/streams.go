@@ -138,12 +138,12 @@ func (r *runner) insertRecords(ctx context.Context, target *node, batch StreamAn
 			text = fmt.Appendf(text, "%d\t%d\t%d\n", batch.Stream, offset, payload)
 		}
 	}
+	if text == nil {
+		settings["insert_stream_is_empty"] = "1"
+	}
 	if batch.IsNative {
 		input := proto.Input{{Name: "stream", Data: &streams}, {Name: "id", Data: &ids}, {Name: "payload", Data: &payloads}}
 		return target.executeNative(ctx, ch.Query{Body: "INSERT INTO " + r.getStreamTable() + " VALUES", Input: input}, settings)
-	}
-	if text == nil {
-		settings["insert_stream_is_empty"] = "1"
 	}
 	_, err := target.http.Execute(ctx, client.Request{Query: "INSERT INTO " + r.getStreamTable() + " FORMAT TSV", Data: text, Settings: settings})
 	return err

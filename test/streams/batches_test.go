@@ -118,7 +118,9 @@ func testNativeClient(f *fixture) {
 	defer connection.Close()
 	send := func(from, to, rowCount uint64) (exception *clickhouse.Exception) {
 		clustertest.WaitUntil(f.t, "the batch is decided", func() error {
-			ctx := clickhouse.Context(f.t.Context(), clickhouse.WithSettings(clickhouse.Settings{"insert_stream": "native", "insert_stream_from": from, "insert_stream_to": to}))
+			ctx := clickhouse.Context(f.t.Context(), clickhouse.WithSettings(clickhouse.Settings{
+				"insert_stream": "native", "insert_stream_from": from, "insert_stream_to": to, "insert_stream_is_empty": rowCount == 0 && from > 0,
+			}))
 			batch, err := connection.PrepareBatch(ctx, "INSERT INTO events")
 			for offset := from; offset < from+rowCount && err == nil; offset++ {
 				err = batch.Append("native", offset)
@@ -132,6 +134,9 @@ func testNativeClient(f *fixture) {
 			return err
 		})
 		return exception
+	}
+	if exception := send(0, 10, 0); exception == nil || errcode.Code(exception.Code) != errcode.NoDataToInsert {
+		f.t.Fatalf("error %v, expected code %s without insert_stream_is_empty", exception, errcode.NoDataToInsert)
 	}
 	for _, batch := range [][3]uint64{{0, 10, 10}, {0, 10, 10}, {10, 15, 0}} {
 		if exception := send(batch[0], batch[1], batch[2]); exception != nil {

@@ -42,7 +42,7 @@ var implementedDefinitions = map[string]definition{
 	"insert_stream_from": define(uint64Type, "0", func(s *Settings) *uint64 { return &s.InsertStreamFrom }, "The first offset of the batch."),
 	"insert_stream_to":   define(uint64Type, "0", func(s *Settings) *uint64 { return &s.InsertStreamTo }, "The offset after the last of the batch."),
 	"insert_stream_is_empty": define(boolType, "0", func(s *Settings) *bool { return &s.InsertStreamIsEmpty },
-		"1 states that the batch has no rows, which an HTTP request without data has to."),
+		"1 states that the batch has no rows, which an insert without data has to."),
 	"insert_stream_source_end": define(uint64Type, "0", func(s *Settings) *uint64 { return &s.InsertStreamSourceEnd },
 		"The offset after the last that the source has, by which streams move off a shard that lags. 0 means unknown."),
 	"max_partitions_per_insert_block": define(uint64Type, "0", func(s *Settings) *uint64 { return &s.MaxPartitionsPerInsert },

@@ -44,7 +44,7 @@ type unconfirmedBatch struct {
 	counts batchCounts // Of the attempt with the most rows.
 }
 
-// batchList holds the batches of clickhouse-go with a token that are in progress or have failed, least recently recorded first.
+// batchList holds the batches of clickhouse-go with a token or stream that are in progress or have failed, least recently recorded first.
 type batchList struct {
 	mutex   sync.Mutex
 	batches []unconfirmedBatch
@@ -57,8 +57,8 @@ func (l *batchList) addAttempt(key batchKey, counts batchCounts) error {
 	if index := slices.IndexFunc(l.batches, func(b unconfirmedBatch) bool { return b.key == key }); index >= 0 {
 		earlier := &l.batches[index].counts
 		if counts.canBeRemainderOf(*earlier) {
-			return errcode.New(errcode.IncorrectData, "the batch has %d rows, but an earlier attempt with its insert_deduplication_token had %d; "+
-				"a repeated Send of clickhouse-go omits the flushed rows, so prepare a new batch with all rows and the same token",
+			return errcode.New(errcode.IncorrectData, "the batch has %d rows, but an earlier attempt with its insert_deduplication_token or stream offsets had %d; "+
+				"a repeated Send of clickhouse-go omits the flushed rows, so prepare a new batch with all rows and the same settings",
 				counts.rowCount, earlier.rowCount)
 		}
 		if counts.rowCount > earlier.rowCount || counts.rowCount == earlier.rowCount && !earlier.isComplete {

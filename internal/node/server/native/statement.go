@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"time"
@@ -227,8 +228,12 @@ func (s *statement) runInsert(session *engine.Session, parsed *sql.Insert) (err 
 		}
 		s.input.source = s.socket
 	} else {
-		if s.isClickHouseGo && s.settings.InsertDeduplicationToken != "" {
-			s.batchKey = new(makeBatchKey(session.User.Name, insert.Table().UUID, s.settings.InsertDeduplicationToken))
+		token := s.settings.InsertDeduplicationToken
+		if s.settings.InsertStream != "" {
+			token = fmt.Sprintf("\x00%q %d %d", s.settings.InsertStream, s.settings.InsertStreamFrom, s.settings.InsertStreamTo)
+		}
+		if s.isClickHouseGo && token != "" {
+			s.batchKey = new(makeBatchKey(session.User.Name, insert.Table().UUID, token))
 		}
 		err = s.receiveBlocks(session, insert, acknowledger)
 	}
@@ -352,6 +357,9 @@ func (s *statement) readBlocks(acknowledger *blockAcknowledger, consume func([]c
 
 // recordBatchCounts follows each block, because a repeated Send can arrive while this connection is half-open.
 func (s *statement) recordBatchCounts() error {
+	if s.batchCounts.isComplete && s.batchCounts.rowCount == 0 && s.settings.InsertStream != "" && !s.settings.InsertStreamIsEmpty {
+		return errcode.New(errcode.NoDataToInsert, "the INSERT has no rows; to consume offsets without rows, set insert_stream_is_empty = 1")
+	}
 	if s.batchKey == nil {
 		return nil
 	}
