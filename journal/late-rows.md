@@ -66,7 +66,8 @@ quiet 32-core AMD EPYC with one disk. Each node has two cores. Every row was ver
 | Dashboard p99, ms | 244, 208, 292 | 648, 550, 599 | 119, 102, 71 | 373, 448, 524 |
 | Peak memory of a node, MiB | 761, 713, 717 | 1,560, 1,567, 1,619 | 516, 549, 554 | 1,129, 1,101, 1,086 |
 
-**Late rows take 6.0 times as long, and 4.7 times with Zipf loaders.** The 5 inserts a second of the problem keep their rate, at a p99 of at most 220 ms and with 11,000 to 27,000 parts.
+**Late rows take 6.0 times as long, and 4.7 times with Zipf loaders.** The 5 inserts a second of the problem keep their rate, at a p99 of at most 220 ms and with 10,000 to 27,000 parts, in two runs of three.
+In the third, at a load average of up to 170, merges fell behind after a minute: 81,000 parts, a p99 of 15 s and 3.6 inserts a second at worst. The cause was not traced.
 Inserts of a million rows have fewer parts for each row, and took 4.2 CPU-seconds per million rows in one run on the busy machine. The limit of an insert rose from 1,000 partitions to 4,000 for them.
 
 ## What still grows with the table
