@@ -89,7 +89,11 @@ var mutations = []mutation{
 	}}},
 
 	// Cleanup of staged files and parts.
-	{"staged-until-expired", "slow-commit", "no convergence: no insert succeeds|" + notInSync, []edit{{"protocol/inventory/reconcile.go", "!r.state.IsExpired(staged.Ticket)", "false"}}},
+	{"staged-until-expired", "slow-commit", "no convergence: no insert succeeds|" + notInSync, []edit{
+		{"protocol/inventory/reconcile.go", "!r.state.IsExpired(staged.Ticket)", "false"},
+		// Without an expired ticket, the partition would not be examined.
+		{"protocol/inventory/inventory.go", "v.staging.setMember(staged.Partition, true)", "v.staging.setMember(staged.Partition, true); v.Invalidate(staged.Partition)"},
+	}},
 	{"floor-below-open-tickets", "slow-commit", notInSync, []edit{{
 		"protocol/reservation/tickets.go", "floor = min(floor, sequence)", "_ = sequence",
 	}}},
