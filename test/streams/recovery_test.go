@@ -122,6 +122,32 @@ func TestFromPartsRebuildsOffsets(t *testing.T) {
 	f.requireResult("SELECT count(), uniqExact(id) FROM events WHERE stream = 's'", "12\t12")
 }
 
+// The row of offset 0 is in no file, so the one of offset 1 is the remainder of a batch.
+func TestOmittedPartialBatchCanBeSentAgain(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	f.save("s", 0, 2)
+	for _, node := range f.Nodes {
+		node.MustExecuteWithRetries(t, client.Request{Query: "SYSTEM SYNC REPLICA events"})
+	}
+	killNodes(f.Nodes...)
+	for _, node := range f.Nodes {
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "tables/*/parts/0_*.part"))
+		require.NoError(t, err)
+		for _, path := range append(paths, filepath.Join(node.DataDirectory, "journal")) {
+			require.NoError(t, os.RemoveAll(path))
+		}
+	}
+	f.wipeRegistry()
+	f.startNodes(f.Nodes...)
+	f.waitForCommand("restore --table default.events --from-parts --omit-unproven 1", 0, "")
+	f.query("ALTER TABLE events RESUME STREAMS")
+	if f.save("s", 0, 2).Duplicate {
+		t.Fatal("the repeat of an omitted batch is a duplicate")
+	}
+	f.requireOffsets("s", 0, 2)
+}
+
 func TestDeadShardStopsOnlyItsStreams(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 3)
