@@ -236,6 +236,9 @@ func (p *parser) parseFilters(query *Select) {
 		if slices.ContainsFunc(query.Joins, func(join Join) bool { return join.Kind == RightJoin || join.Kind == FullJoin }) {
 			p.failUnsupported("PREWHERE with a RIGHT or FULL JOIN")
 		}
+		if query.From != nil && query.From.IsFinal { // ClickHouse filters before it combines the rows.
+			p.failUnsupported("PREWHERE with FINAL")
+		}
 		query.Where = p.parseElement()
 	}
 	if p.accept("WHERE") {

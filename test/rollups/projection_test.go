@@ -174,3 +174,16 @@ func TestProjectionStatements(t *testing.T) {
 		return nil
 	})
 }
+
+// These zones returned from 00:01 to the previous date in November 2010.
+func TestProjectionsInZonesWithDateReversal(t *testing.T) {
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	for index, example := range []struct{ zone, key string }{{"St_Johns", "toDate"}, {"Goose_Bay", "toStartOfHour"}, {"Goose_Bay", "toStartOfFiveMinutes"}} {
+		table := fmt.Sprint("times", index)
+		runAll(t, node, fmt.Sprintf("CREATE TABLE %s (t DateTime('America/%s'), PROJECTION p (SELECT count() GROUP BY %s(t))) ORDER BY t", table, example.zone, example.key),
+			"INSERT INTO "+table+" SELECT 1289089800 + number * 10 FROM numbers(2000)", "ALTER TABLE "+table+" MATERIALIZE PROJECTION p SETTINGS mutations_sync = 2")
+		expectResult(t, node, "SELECT count() FROM "+table+" WHERE t >= 1289097060", "1274")
+		expected := runQuery(t, node, "SELECT countIf(toDate(t) = '2010-11-07' AND toUInt32(t) > 0) FROM "+table)
+		expectResult(t, node, "SELECT count() FROM "+table+" GROUP BY toDate(t) ORDER BY toDate(t) DESC LIMIT 1", expected)
+	}
+}

@@ -172,6 +172,29 @@ func TestInexactStatementsAreRefused(t *testing.T) {
 	})
 	expectResult(t, node, "SELECT sum(narrow), (SELECT count() FROM events) FROM sums", "8000000000 20")
 
+	t.Run("earlier rows keep their values", func(t *testing.T) {
+		runAll(t, node, "CREATE TABLE source (k UInt32, x UInt64) ORDER BY k", "CREATE TABLE target (k UInt32, x UInt64, y UInt64) ORDER BY k",
+			"CREATE MATERIALIZED VIEW everything TO target AS SELECT * FROM source", "INSERT INTO source VALUES (1, 10)")
+		expectErrors(t, node, map[string]string{
+			"ALTER TABLE source DROP COLUMN x":                      "list them with MODIFY QUERY",
+			"ALTER TABLE source ADD COLUMN y UInt64 DEFAULT 5":      "list them with MODIFY QUERY",
+			"ALTER TABLE source DROP COLUMN x, ADD COLUMN x UInt64": "replaces column",
+			"ALTER TABLE target DROP COLUMN x, ADD COLUMN x UInt64": "replaces column",
+		})
+		runAll(t, node, "ALTER TABLE everything MODIFY QUERY SELECT k FROM source", "ALTER TABLE source DROP COLUMN x", "ALTER TABLE source ADD COLUMN y UInt64 DEFAULT 5")
+		expectResult(t, node, "SELECT x, y FROM target", "10 0")
+	})
+
+	t.Run("results do not depend on blocks", func(t *testing.T) {
+		runQuery(t, node, "CREATE TABLE maxima (k UInt8, v SimpleAggregateFunction(max, UInt8)) ENGINE = AggregatingMergeTree ORDER BY k")
+		expectErrors(t, node, map[string]string{
+			create + "toUInt64(1) AS wide FROM events GROUP BY campaign":                "needs an aggregate for the summed column",
+			"ALTER TABLE sums ADD COLUMN other UInt64 DEFAULT 3":                        "needs an aggregate for the summed column",
+			"CREATE MATERIALIZED VIEW v TO maxima AS SELECT max(user) AS v FROM events": "could change the order",
+			"SELECT wide FROM sums FINAL PREWHERE wide > 2":                             "PREWHERE with FINAL",
+		})
+	})
+
 	t.Run("states survive an export", func(t *testing.T) {
 		runQuery(t, node, "CREATE TABLE copy AS days")
 		formats := []string{"Native", "RowBinaryWithNamesAndTypes", "TabSeparated", "Parquet", "Values"}

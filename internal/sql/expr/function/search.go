@@ -64,7 +64,7 @@ func listSearchFunctions() []definition {
 func bindMultiSearch(b *Builder, arguments []*Node) *Node {
 	array, isConstant := arguments[1].Constant.(*column.Array)
 	if !isConstant || !arguments[0].Type.Kind.IsString() {
-		return b.fail(errcode.IllegalColumn, "expected a string and a constant array of strings")
+		return b.fail(errcode.IllegalColumn, "the arguments must be a string and a constant array of strings")
 	}
 	var masks []*Node
 	for element, elements := 0, array.UsedElements(); element < elements.Len() && b.err == nil; element++ {

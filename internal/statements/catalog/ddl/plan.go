@@ -392,7 +392,7 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 	if err != nil {
 		return err
 	}
-	return p.checkRollups(&definition)
+	return p.checkRollups(&definition, stored)
 }
 
 func (p *planner) describeCommand(altered *schema.Table, command sql.AlterCommand) {

@@ -1,9 +1,11 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
@@ -65,16 +67,41 @@ func inferSimpleFunctions(query *sql.Select, target *schema.Table) {
 }
 
 // checkRollups refuses an ALTER after which a view from or to the table would not be exact.
-func (p *planner) checkRollups(altered *schema.Table) error {
+func (p *planner) checkRollups(altered, previous *schema.Table) error {
 	for _, rollup := range altered.Rollups {
 		source, target := p.state.FindTableByUUID(rollup.SourceUUID).Definition, altered
 		if altered.IsRollupSource() {
 			source, target = altered, p.state.FindTableByUUID(rollup.TargetUUID).Definition
 		}
-		if _, err := p.CheckRollup(rollup, source, target); err != nil {
-			view := p.state.FindTableByUUID(rollup.ViewUUID).Definition
+		view := p.state.FindTableByUUID(rollup.ViewUUID).Definition
+		_, err := p.CheckRollup(rollup, source, target)
+		if err == nil {
+			err = p.checkSameViewColumns(view, altered, previous)
+		}
+		if err != nil {
 			return errcode.New(errcode.IllegalColumn, "the statement would break the materialized view %s: %w", GetName(view), err)
 		}
+	}
+	return nil
+}
+
+// checkSameViewColumns fails if the query of view, which is still valid, would derive other values from the earlier inserts.
+func (p *planner) checkSameViewColumns(view, altered, previous *schema.Table) error {
+	for _, c := range altered.Columns {
+		if replaced := previous.FindColumn(c.Name); replaced != nil && replaced.ID != c.ID && !c.Hidden {
+			return errcode.New(errcode.IllegalColumn, "it replaces column %q; drop and add that in separate statements", c.Name)
+		}
+	}
+	if !altered.IsRollupSource() {
+		return nil
+	}
+	before, previousErr := p.DescribeQuery(view, previous)
+	after, err := p.DescribeQuery(view, altered)
+	if err := cmp.Or(previousErr, err); err != nil {
+		return err
+	}
+	if !slices.EqualFunc(before, after, func(a, b column.Field) bool { return a.Name == b.Name }) {
+		return errcode.New(errcode.IllegalColumn, "it changes the columns that * selects; list them with MODIFY QUERY first")
 	}
 	return nil
 }

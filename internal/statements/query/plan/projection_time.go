@@ -134,6 +134,9 @@ func (m *projectionMatcher) deriveFromTimeKey(e sql.Expression) sql.Expression {
 	if key.seconds == hourSeconds && !changesByWholeHours(source.Type.TimeZone) {
 		return nil
 	}
+	if key.seconds > 60 && coarse.hasDateReversal(source.Type.TimeZone) {
+		return nil
+	}
 	if !m.isTrue(sql.NewCall("equals", coarse.applyTo(epoch), coarse.applyTo(key.applyTo(epoch)))) {
 		return nil
 	}
@@ -156,6 +159,33 @@ func changesByWholeHours(zone string) bool {
 		isWhole, offsetCount = isWhole && offsetSeconds%hourSeconds == 0, offsetCount+1
 	}
 	return isWhole || offsetCount == 1
+}
+
+// hasDateReversal reports whether the time zone of c has returned to the previous date, as America/St_Johns did at 00:01.
+func (c periodCall) hasDateReversal(columnZone string) bool {
+	zone := cmp.Or(columnZone, "UTC")
+	for _, argument := range c.call.Arguments[1:] {
+		if literal, isLiteral := argument.(*sql.Literal); isLiteral {
+			name, _ := literal.Value.(string)
+			zone = cmp.Or(name, zone)
+		}
+	}
+	location, err := timezone.Load(zone)
+	if err != nil {
+		return true
+	}
+	getDayNumber := func(moment time.Time) int64 {
+		_, offsetSeconds := moment.Zone()
+		return (moment.Unix() + int64(offsetSeconds)) / daySeconds
+	}
+	_, moment := time.Unix(0, 0).In(location).ZoneBounds()
+	for changeCount := 0; !moment.IsZero() && changeCount < maximumZoneChanges; changeCount++ {
+		if getDayNumber(moment) < getDayNumber(moment.Add(-time.Second)) {
+			return true
+		}
+		_, moment = moment.ZoneBounds()
+	}
+	return false
 }
 
 func newTime(value uint64, t *column.Type) sql.Expression {
@@ -202,6 +232,9 @@ func (m *projectionMatcher) rewriteTimeBound(condition sql.Expression) (sql.Expr
 		return nil, errNotInProjection
 	}
 	source, _ := m.query.findColumn(timeColumn)
+	if key.seconds >= hourSeconds && key.hasDateReversal(source.Type.TimeZone) {
+		return nil, errNotInProjection
+	}
 	getPeriod := func(value uint64) sql.Expression { return key.applyTo(newTime(value, source.Type)) }
 	bound, ok := m.evaluateInteger(newCast(constant, source.Type.Base()))
 	// The comparison must see the same value, the bound must not wrap, and neither must the start of the first period.

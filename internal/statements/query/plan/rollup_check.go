@@ -34,6 +34,9 @@ func CheckRollup(rollup schema.Rollup, source, target *schema.Table) (canFail bo
 		name := pipeline.Output[index]
 		err = checkStoredAggregate(functions[name], a.types[name], target, target.FindColumn(result.names[index]))
 	}
+	if err == nil && functions != nil {
+		err = checkSummedColumns(result.names, column.MapSlice(pipeline.Output, func(name string) string { return functions[name] }), target)
+	}
 	if err == nil {
 		err = a.completeRows(result, target)
 	}
@@ -150,6 +153,20 @@ func (a *analyzer) isLinear(e sql.Expression, functions map[string]string) bool 
 	return false
 }
 
+// checkSummedColumns refuses a key, constant or default in a summed column of an aggregating view, which would count once for each
+// group. names and functions describe the results of the view.
+func checkSummedColumns(names, functions []string, target *schema.Table) error {
+	for _, stored := range target.Columns {
+		index := slices.Index(names, stored.Name)
+		isOtherValue := index >= 0 && functions[index] == "" || index < 0 && stored.Expression != "" && stored.Expression != "0"
+		if isOtherValue && target.IsCollapsing() && findCombiningFunction(getCollapseFunction(&stored)) == "sum" {
+			return refuseView("needs an aggregate for the summed column %s, whose total would depend on how the rows are divided into "+
+				"inserts; add it to ORDER BY, or list the columns to sum", sql.QuoteName(stored.Name))
+		}
+	}
+	return nil
+}
+
 // checkStoredAggregate checks that stored, a column of target, holds and combines the results of function, which have type t.
 func checkStoredAggregate(function string, t *column.Type, target *schema.Table, stored *schema.Column) error {
 	if function == "" || function == "state" {
@@ -163,6 +180,10 @@ func checkStoredAggregate(function string, t *column.Type, target *schema.Table,
 		t.Kind.IsInteger() && (stored.Type.Kind == column.KindUInt64 || stored.Type.Kind == column.KindInt64)
 	if function == "sum" && !isWide {
 		return refuseView("sums many inserts at once, which could overflow the type %s of column %s; declare it as %s", stored.Type, sql.QuoteName(stored.Name), t)
+	}
+	changesSign := stored.Type.Kind == column.KindUInt64 && t.Kind.IsSigned() || stored.Type.Kind == column.KindInt64 && t.Kind == column.KindUInt64
+	if (function == "min" || function == "max") && (!isWide || changesSign) {
+		return refuseView("applies %s before the conversion to %s, which could change the order; declare column %s as %s", function, stored.Type, sql.QuoteName(stored.Name), t)
 	}
 	return nil
 }
