@@ -14,7 +14,7 @@ their time. [Performance](../docs/performance.md) has the current ones, and [the
 | Queries | [The parser](sql-parser.md), [clauses that were misread](ignored-clauses.md), [finding wrong answers](sql-conformance.md), [the expression graph](expression-graph.md), [kernels](expression-kernels.md), [expression memory and cancellation](expression-memory.md), [stale reads](stale-reads.md), [execution](query-execution.md), [aggregation memory](aggregation-memory.md), [spilling](query-spilling.md), [the exchange](query-exchange.md), [waiting for memory](query-memory-wait.md), [wide queries](wide-queries.md), [approximate aggregates](approximate-aggregates.md), [columns above 4 GiB](offset-overflow.md), [failover](query-failover.md), [progress over HTTP](http-progress.md), [matching ClickHouse's accidents](answers-of-clickhouse.md), [windows, grouping sets and JSON](query-port.md) |
 | Rollups | [Projections](projections.md), [materialized views and the aggregating engines](materialized-views.md) |
 | Upgrades | [A cluster format version](rolling-upgrades.md), [the barrier for old records](upgrade-barrier.md), [old formats in one place](old-formats.md) |
-| A node under load | [The scheduler](scheduler.md), [the priorities before it](flood-scheduling.md), [the page cache](page-cache.md), [direct writes](write-cache.md), [the garbage collector](garbage-collector.md), [files, connections and merge memory](node-resources.md) |
+| A node under load | [The scheduler](scheduler.md), [the priorities before it](flood-scheduling.md), [the page cache](page-cache.md), [direct writes](write-cache.md), [the CPU time of a drain](drain-cpu.md), [the garbage collector](garbage-collector.md), [files, connections and merge memory](node-resources.md) |
 | Scale | [The main job on 120 machines](120-machines.md), [120 and 999 nodes](999-nodes.md), [idle nodes and many tables](idle-cost.md), [one shard at ten times the size](growth.md), [the restore storm](restore-storm.md), [the load on etcd](etcd-overload.md), [one node that calls all others](fan-out.md) |
 | Simulation | [A million schedules](long-simulation.md), [removed rules](simulator-mutations.md), [the catalog](catalog-simulation.md), [failed schedules](failed-schedules.md) |
 | Checks and reviews | [Fault and crash tests](fault-tests.md), [the history check](history-check.md), [directed checks of recovery](directed-recovery-checks.md), [contracts with dependencies](dependency-contracts.md), [the design review](design-review.md), [the first upgrade](first-upgrade.md), [cases that no server rule fixes](unfixable-cases.md), [copies and upgrades](check-copies-and-upgrades.md), [identity and tables](check-identity-and-tables.md), [recovery](check-recovery.md), [analytical SQL](check-analytical-sql.md), [histories and changed tests](check-histories-and-tests.md) |

@@ -3,7 +3,7 @@
 ## Problem
 
 Writing parts into new pages of [the page cache](page-cache.md) was the largest item of a drain's profile on a tmpfs: 340 ns for each row, of 2,650 in all servers.
-The shelved commit 4651145 had [a write cache](unreleased/page-cache.md) for that, and this is its port.
+The shelved commit 4651145 had [a write cache](unreleased/page-cache.md) for that, and this is its port. [The CPU time of a drain](drain-cpu.md) has the totals.
 
 ## Differences from 4651145
 
