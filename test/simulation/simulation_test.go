@@ -5,6 +5,7 @@ import (
 	"maps"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -76,15 +77,20 @@ func runSchedules(t *testing.T, newSchedule func(seed uint64) *world, count uint
 
 // These seeds have shown a violation, which the journal describes.
 func TestRegressionSchedules(t *testing.T) {
+	// A seed selects its profile by index, so the list must be that of the time of its violation.
+	earlierProfiles := slices.DeleteFunc(slices.Clone(profiles), func(p profile) bool { return p.slowNodes })
+	if len(earlierProfiles) != 15 {
+		t.Fatalf("%d profiles, expected 15: omit the new ones from earlierProfiles", len(earlierProfiles))
+	}
 	for _, seed := range []uint64{
 		930045026, 930139389, 930166556, 950048593, 950064268, 950103779, 950118701, 950138228, 960005023, 960011804, 970063363,
 		980025731, 980053421, 990015314, 1010186892, 1010146326, 2051006231, 2702021803, 2702026043, 2704076819, 2704186724,
 	} {
 		for _, hasPacks := range []bool{false, true} {
-			w := newSchedule(seed)
+			w := newWorld(seed, earlierProfiles[seed%uint64(len(earlierProfiles))])
 			w.hasPacks = hasPacks
 			if failure := w.run(); failure != "" {
-				t.Errorf("violation with -first-seed %d, hasPacks %t: %s", seed, hasPacks, failure)
+				t.Errorf("violation with seed %d, profile %q, hasPacks %t: %s", seed, w.profile.name, hasPacks, failure)
 			}
 		}
 	}
