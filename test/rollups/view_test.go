@@ -183,6 +183,17 @@ func TestInexactStatementsAreRefused(t *testing.T) {
 		})
 		runAll(t, node, "ALTER TABLE everything MODIFY QUERY SELECT k FROM source", "ALTER TABLE source DROP COLUMN x", "ALTER TABLE source ADD COLUMN y UInt64 DEFAULT 5")
 		expectResult(t, node, "SELECT x, y FROM target", "10 0")
+		runQuery(t, node, "CREATE MATERIALIZED VIEW hashes ENGINE = MergeTree ORDER BY h AS SELECT toString(tuple(*)) AS h FROM source")
+		expectErrors(t, node, map[string]string{"ALTER TABLE source DROP COLUMN y": "list them with MODIFY QUERY"})
+	})
+
+	t.Run("a value outside its range blocks no archive", func(t *testing.T) {
+		runAll(t, node, "CREATE TABLE prices (price Decimal(9, 2), tax Decimal(9, 2), day Date32) ORDER BY price",
+			"CREATE MATERIALIZED VIEW totals ENGINE = MergeTree ORDER BY total AS SELECT price + tax AS total, addDays(day, 400) AS due FROM prices",
+			"INSERT INTO prices VALUES (9000000, 1800000, '2299-12-01')")
+		expected := runQuery(t, node, "SELECT total, toInt32(due) FROM totals")
+		runQuery(t, node, "TRUNCATE TABLE prices")
+		expectResult(t, node, "SELECT total, toInt32(due) FROM totals WHERE total > 10000000", expected)
 	})
 
 	t.Run("results do not depend on blocks", func(t *testing.T) {

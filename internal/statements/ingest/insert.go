@@ -50,6 +50,8 @@ type Options struct {
 	Origin *Origin
 	// ResolveAgain resolves the statement's table name in a confirmed catalog, after cause has suggested that it has changed.
 	ResolveAgain func(ctx context.Context, cause error) (*schema.Table, error)
+	// SkipsRanges stores a Decimal, Date32 or Bool outside the range of its type, for the rows of a view, which are acknowledged already.
+	SkipsRanges bool
 }
 
 // Result describes a saved insert.

@@ -26,7 +26,7 @@ func (i *Insert) DefersTextRangeCheck(field column.Field) bool {
 // supplied one as a copy if the expression has that result, or with AllowsMaterialized unless the input is text.
 func (i *Insert) checkRange(index int, supplied insertid.SuppliedColumns, block *column.Block, resources *expr.Resources) error {
 	target, values := &i.table.Columns[index], block.Vectors[index]
-	if target.Expression == "" || target.Hidden {
+	if target.Expression == "" || target.Hidden || i.options.SkipsRanges {
 		return nil
 	}
 	firstRow, rangeError := format.ValidateVector(values, target.Type)

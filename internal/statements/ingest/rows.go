@@ -271,7 +271,7 @@ func (i *Insert) convertVector(vector column.Vector, field column.Field, target 
 	if err != nil {
 		return nil, fmt.Errorf("column %q: %w", field.Name, err)
 	}
-	if row, err := format.ValidateValues(converted, target, i.DefersRangeCheck(field)); err != nil {
+	if row, err := format.ValidateValues(converted, target, i.options.SkipsRanges || i.DefersRangeCheck(field)); err != nil {
 		return nil, fmt.Errorf("row %d, column %q: %w", i.result.RowCount+uint64(row)+1, field.Name, err)
 	}
 	return converted, nil

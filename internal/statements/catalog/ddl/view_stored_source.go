@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -85,6 +86,9 @@ func (p *planner) checkRollups(altered, previous *schema.Table) error {
 	return nil
 }
 
+// asteriskArgument matches a formatted query in which * can be the argument of a function, and never a multiplication.
+var asteriskArgument = regexp.MustCompile(`(\(|, |\.)\*`)
+
 // checkSameViewColumns fails if the query of view, which is still valid, would derive other values from the earlier inserts.
 func (p *planner) checkSameViewColumns(view, altered, previous *schema.Table) error {
 	for _, c := range altered.Columns {
@@ -100,7 +104,9 @@ func (p *planner) checkSameViewColumns(view, altered, previous *schema.Table) er
 	if err := cmp.Or(previousErr, err); err != nil {
 		return err
 	}
-	if !slices.EqualFunc(before, after, func(a, b column.Field) bool { return a.Name == b.Name }) {
+	hasSameSource := slices.EqualFunc(ListVisibleColumns(previous), ListVisibleColumns(altered), func(a, b schema.Column) bool { return a.Name == b.Name })
+	if !slices.EqualFunc(before, after, func(a, b column.Field) bool { return a.Name == b.Name }) ||
+		!hasSameSource && asteriskArgument.MatchString(strings.ReplaceAll(view.View.Query, "count(*)", "")) {
 		return errcode.New(errcode.IllegalColumn, "it changes the columns that * selects; list them with MODIFY QUERY first")
 	}
 	return nil
