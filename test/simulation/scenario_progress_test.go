@@ -196,10 +196,10 @@ func runStalledDiskOfCandidate(s *script, r1, r2, r3 *node) {
 	startedAt := s.now
 	s.runFor(3 * time.Second) // The campaign of r1 has timed out, and r2 is slower to start its own.
 	secondCampaigns.release()
-	// The next candidate waits 2 s for the prepare message of r1. A second campaign of r1 would add 4 s.
+	// The next candidate wins at once. A second campaign of r1 would add over 3 s.
 	s.waitFor("a replica with a working disk leads", func() bool {
-		if s.now-startedAt > 7*time.Second {
-			s.fail("the stalled replica has delayed the election by more than 7 s")
+		if s.now-startedAt > 5*time.Second {
+			s.fail("the stalled replica has delayed the election by more than 5 s")
 		}
 		return r2.acceptsWrites() || r3.acceptsWrites()
 	})

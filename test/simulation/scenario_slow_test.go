@@ -104,9 +104,9 @@ func runStarvedLeaderAndFollowersWithoutEtcd(s *script, r1, r2, r3 *node) {
 
 func runShortStarvation(s *script, r1, _, _ *node) {
 	s.checkEpochCount(0, func() {
-		for range 20 {
+		for round := range 40 {
 			r1.starvedUntil = s.now + 600*time.Millisecond
-			s.runInsertsFor(1500 * time.Millisecond)
+			s.runInsertsFor(1500*time.Millisecond + time.Duration(round/20)*starvedPeriod/20) // The later rounds start in every phase of starvedPeriod.
 		}
 	})
 }
