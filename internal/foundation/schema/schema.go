@@ -57,7 +57,7 @@ type Table struct {
 	// FenceVersion is the version of the last change of the table's columns, or of the names that resolve to it.
 	// A shard refuses a request that was planned before it.
 	FenceVersion uint64 `json:"fence_version,omitempty"`
-	// ShardCount is fixed at creation. The table uses shards 1 to ShardCount.
+	// ShardCount only increases. The table uses shards 1 to ShardCount.
 	ShardCount   int        `json:"shard_count"`
 	Columns      []Column   `json:"columns"`
 	NextColumnID ColumnID   `json:"next_column_id"`
@@ -72,6 +72,11 @@ type Table struct {
 	PrimaryKey string            `json:"primary_key,omitempty"`
 	Settings   map[string]string `json:"settings,omitempty"`
 	Comment    string            `json:"comment,omitempty"`
+
+	// Growths lists each increase of ShardCount, in order.
+	Growths []Growth `json:"growths,omitempty"`
+	// LastDropVersion is the version of the last drop of a partition since the first of Growths, or 0. See growth.CheckRead.
+	LastDropVersion uint64 `json:"last_drop_version,omitempty"`
 
 	Projections []Projection `json:"projections,omitempty"`
 	// Rollups has the views from stored tables that read or write the table. RollupVersion is the version at which they last changed the

@@ -38,8 +38,8 @@ type StreamSegment struct {
 // GetStreamCatalog returns t.Streams with its HomeShardCount.
 func (t *Table) GetStreamCatalog() StreamCatalog {
 	streams := t.Streams
-	if streams.HomeShardCount == 0 { // A statement that changes ShardCount must first store it.
-		streams.HomeShardCount = t.ShardCount
+	if streams.HomeShardCount == 0 {
+		streams.HomeShardCount = t.GetOriginalShardCount()
 	}
 	return streams
 }
