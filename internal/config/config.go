@@ -204,7 +204,7 @@ func (c *Config) BuildTopology() *topology.Topology {
 	}
 	return &topology.Topology{
 		ClusterName: c.ClusterName, ClusterID: topology.AppendCloneID(c.ClusterID, c.CloneID), CloneID: c.CloneID,
-		IsEtcdExternal: len(c.EtcdEndpoints) > 0, Shards: shards,
+		IsEtcdExternal: len(c.EtcdEndpoints) > 0, InitialShards: shards,
 	}
 }
 

@@ -112,7 +112,7 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 		PreferredLeader: g.id.GetPreferredLeader(),
 		IsEtcdExternal:  h.config.Topology.IsEtcdExternal,
 		ManualRestore:   h.config.ManualRestore, Limits: h.config.Limits, Blocks: groupJournal.GetCachedIndex(), Random: rand.Uint64,
-		MaxBlockedJitter: time.Duration(len(h.config.Topology.Shards)-1) * blockedJitterPerShard,
+		MaxBlockedJitter: time.Duration(h.config.Topology.GetShardCount()-1) * blockedJitterPerShard,
 		FormatVersion:    h.GetFormatVersion,
 	}, disk, h.readClock())
 	recoveryConfig := createRecoveryConfig(g)
@@ -188,7 +188,7 @@ func (g *group) processEvents(events []func()) {
 func (g *group) failHost(err error) { g.host.fail(fmt.Errorf("table %s: %w", g.getTableName(), err)) }
 
 func (g *group) tick() {
-	g.machine.SetClusterGroupCount(len(*g.host.groups.Load()) * len(g.host.config.Topology.Shards))
+	g.machine.SetClusterGroupCount(len(*g.host.groups.Load()) * g.host.config.Topology.GetShardCount())
 	g.machine.SetPartsUnreadable(g.host.config.PartCache.CheckReads() != nil || g.disk.IsStalled())
 	g.machine.Tick(g.host.links.getProcesses())
 }

@@ -186,7 +186,7 @@ func (h *Host) openStores() (err error) {
 		return err
 	}
 	h.restores.load(h.config)
-	if h.registry, err = etcdstore.New(h.config.Etcd, h.config.Topology.GetRegistryName(), len(h.config.Topology.Shards), h.config.Metrics); err != nil {
+	if h.registry, err = etcdstore.New(h.config.Etcd, h.config.Topology.GetRegistryName(), h.config.Topology.GetShardCount(), h.config.Metrics); err != nil {
 		return err
 	}
 	h.journal, err = journal.Open(journal.Config{

@@ -33,13 +33,13 @@ func startTruncatingProxy(t *testing.T, address string, sizeBytes int64) string 
 func TestIncompleteFrameCountsAsHeartbeat(t *testing.T) {
 	const forwardedBytes = 4 << 10
 	network := peertest.Start(t, 1)
-	nodes := network.Topology.Shards[0]
+	nodes := network.Topology.InitialShards[0]
 	h := &Host{config: Config{Topology: network.Topology}, node: nodes[0]}
 	h.groups.Store(&map[string]*group{})
 	h.links.initialize(0, 1)
 	linkMethod.Handle(network.Servers["s1r1"], h.handleLink)
 	nodes[0].PeerAddress = startTruncatingProxy(t, nodes[0].PeerAddress, forwardedBytes)
-	network.Clients["s1r2"].UpdateAddresses(&topology.Topology{Shards: [][topology.ReplicaCount]topology.Node{nodes}})
+	network.Clients["s1r2"].UpdateAddresses(&topology.Topology{InitialShards: [][topology.ReplicaCount]topology.Node{nodes}})
 	stream, err := linkMethod.Open(t.Context(), network.Clients["s1r2"], "s1r1", &linkRequest{Node: "s1r2", Process: 2})
 	require.NoError(t, err)
 	defer stream.Close()

@@ -28,7 +28,7 @@ var ErrSuperseded = errors.New("a newer process of this node has started")
 // The node checks the lineage as often, which shows it a rollback of etcd even if its groups are idle.
 func (h *Host) StartRegistration() {
 	keys := h.registry.GetIncarnationKeys(h.config.Topology.ClusterID, h.node.Shard)
-	interval := max(minRegistrationInterval, time.Duration(len(h.config.Topology.Shards))*registrationIntervalPerShard)
+	interval := max(minRegistrationInterval, time.Duration(h.config.Topology.GetShardCount())*registrationIntervalPerShard)
 	h.tasks.start(func(ctx context.Context) {
 		for ; ctx.Err() == nil; wait.Sleep(ctx, interval/2+rand.N(interval)) {
 			if _, err := h.registry.ReadLineage(ctx); err != nil {

@@ -89,7 +89,7 @@ func (g *group) startRegistryCheck() *registryCheck {
 		defer close(check.done)
 		lifetime := registryCheckLifetime
 		if check.fault = g.findRegistryFault(ctx); check.fault == registryUnusable {
-			lifetime = max(lifetime, time.Duration(len(g.host.config.Topology.Shards))*damageLifetimePerShard)
+			lifetime = max(lifetime, time.Duration(g.host.config.Topology.GetShardCount())*damageLifetimePerShard)
 		}
 		check.expiresAt = check.startedAt.Add(lifetime)
 	})

@@ -3,7 +3,6 @@ package replica_test
 import (
 	"context"
 	"net"
-	"slices"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
@@ -16,9 +15,9 @@ import (
 
 func TestNodeThatReachesOneReplicaSavesInsert(t *testing.T) {
 	t.Parallel()
-	var nodes topology.Topology
+	var nodes *topology.Topology
 	s := shardtest.New(t, shardtest.StartEtcd(t), "main")
-	s.Configure = func(_ int, config *replica.Config) { nodes = *config.Topology }
+	s.Configure = func(_ int, config *replica.Config) { nodes = config.Topology }
 	s.Create()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -30,13 +29,12 @@ func TestNodeThatReachesOneReplicaSavesInsert(t *testing.T) {
 	}()
 	connectedClient := s.Client
 	for reachableIndex := range topology.ReplicaCount {
-		reachable := nodes
-		reachable.Shards = slices.Clone(nodes.Shards)
+		reachable := nodes.Clone()
 		for _, offset := range []int{1, 2} {
-			reachable.Shards[0][(reachableIndex+offset)%topology.ReplicaCount].PeerAddress = listener.Addr().String()
+			reachable.InitialShards[0][(reachableIndex+offset)%topology.ReplicaCount].PeerAddress = listener.Addr().String()
 		}
-		peers := peer.NewClient(peer.ClientConfig{Topology: &reachable})
-		s.Client = shard.NewClient(&reachable, peers)
+		peers := peer.NewClient(peer.ClientConfig{Topology: reachable})
+		s.Client = shard.NewClient(reachable, peers)
 		s.WaitUntil("the insert is saved", func(ctx context.Context) error { return s.TryInsert(ctx, reachableIndex).Err })
 		peers.Close()
 	}

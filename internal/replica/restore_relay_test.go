@@ -25,7 +25,7 @@ func TestDryRunMatchesRestoreOverCutLink(t *testing.T) {
 	s.Configure = func(index int, config *replica.Config) {
 		config.ManualRestore = true
 		if index < 2 {
-			config.PeerClient = peertest.NewClientWithoutLink(t, config.Topology, config.PeerServer, config.Topology.Shards[0][1-index])
+			config.PeerClient = peertest.NewClientWithoutLink(t, config.Topology, config.PeerServer, config.Topology.InitialShards[0][1-index])
 		} else {
 			connected = *config
 		}

@@ -54,7 +54,7 @@ func (m *schedulingMeter) recordWakeup(lateness, cpuTime time.Duration) time.Dur
 // getNextTickTime takes the phase from the wall clock and the shard. The replicas of a shard then send and receive
 // their heartbeats in one wakeup, and the shards reach etcd at different times. The result is monotonic.
 func (h *Host) getNextTickTime(now time.Time) time.Time {
-	phase := heartbeatInterval * time.Duration(h.node.Shard) / time.Duration(len(h.config.Topology.Shards))
+	phase := heartbeatInterval * time.Duration(h.node.Shard) / time.Duration(h.config.Topology.GetShardCount())
 	return now.Add(heartbeatInterval - (time.Duration(now.UnixNano())+phase)%heartbeatInterval)
 }
 

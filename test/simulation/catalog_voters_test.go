@@ -33,14 +33,16 @@ type voter struct {
 	isAcceptorVerified, isContradicted, isMaintaining bool
 }
 
-func (n *node) getFullName() string { return n.catalog.topology.Shards[n.shard-1][n.replica].Name }
+func (n *node) getFullName() string {
+	return n.catalog.topology.InitialShards[n.shard-1][n.replica].Name
+}
 
 // createVoters gives every disk the first entry, as in a cluster that has been stopped.
 func (w *world) createVoters() {
-	w.catalog.topology = &topology.Topology{Shards: make([][replicaCount]topology.Node, len(w.groups))}
+	w.catalog.topology = &topology.Topology{InitialShards: make([][replicaCount]topology.Node, len(w.groups))}
 	for _, n := range w.listNodes() {
 		name := fmt.Sprint("s", n.shard, names[n.replica])
-		w.catalog.topology.Shards[n.shard-1][n.replica] = topology.Node{Name: name, Shard: n.shard, Replica: n.replica}
+		w.catalog.topology.InitialShards[n.shard-1][n.replica] = topology.Node{Name: name, Shard: n.shard, Replica: n.replica}
 		n.disk.catalog, n.disk.vote.HasCaughtUp = w.catalog.committed, true
 	}
 }

@@ -40,7 +40,7 @@ func Connect(cluster *config.Config, credentials client.Options) (*Target, error
 	for _, endpoint := range target.Registry.Endpoints() {
 		target.Coordinators = append(target.Coordinators, client.New(client.Options{Address: endpoint, TLS: memberTLS}))
 	}
-	for index, replicas := range cluster.BuildTopology().Shards {
+	for index, replicas := range cluster.BuildTopology().ListShards() {
 		shard := &Shard{Number: index + 1}
 		for _, replica := range replicas {
 			credentials.Address = replica.HTTPAddress

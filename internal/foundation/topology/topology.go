@@ -1,9 +1,10 @@
-// Package topology describes the nodes of a cluster. Every process reads the same topology from the
-// configuration file, so it does not depend on the registry.
+// Package topology describes the nodes of a cluster. Every process reads them from the cluster file, and a node adds
+// what its copy of the catalog records, so they do not depend on the registry.
 package topology
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
@@ -22,7 +23,8 @@ type Node struct {
 	NativeAddress string
 }
 
-// Topology is immutable and shared by pointer.
+// Topology is shared by pointer, and is safe for concurrent use. Its fields are immutable. While a node runs, its
+// Members can get further shards and other addresses. No node changes its name, its shard or its replica index.
 type Topology struct {
 	ClusterName string
 	ClusterID   string // Tells clusters of the same name apart. It can be empty.
@@ -30,24 +32,62 @@ type Topology struct {
 	CloneID string
 	// IsEtcdExternal says that the cluster has no coordinators of its own, so that other applications can use its etcd.
 	IsEtcdExternal bool
-	Shards         [][ReplicaCount]Node // Shards[0] is shard 1.
+	// InitialShards are those before the first SetMembers. Read them with ListShards.
+	InitialShards [][ReplicaCount]Node
+
+	members atomic.Pointer[Members]
 }
 
+// Members are the nodes of a cluster at one time. They are immutable.
+type Members struct {
+	Shards [][ReplicaCount]Node // Shards[0] is shard 1.
+	// RetiredAddresses has, by the name of each node that was replaced, the peer addresses at which it may no longer run.
+	RetiredAddresses map[string][]string
+}
+
+// GetMembers returns the present members.
+func (t *Topology) GetMembers() Members {
+	if members := t.members.Load(); members != nil {
+		return *members
+	}
+	return Members{Shards: t.InitialShards}
+}
+
+// SetMembers replaces the members. They must include every shard of the present ones.
+func (t *Topology) SetMembers(members Members) { t.members.Store(&members) }
+
+// Clone returns a topology whose InitialShards are a copy of the present shards. Later changes of t do not affect it.
+func (t *Topology) Clone() *Topology {
+	return &Topology{
+		ClusterName: t.ClusterName, ClusterID: t.ClusterID, CloneID: t.CloneID, IsEtcdExternal: t.IsEtcdExternal, InitialShards: slices.Clone(t.ListShards()),
+	}
+}
+
+// ListShards returns the nodes of each shard, from shard 1. The caller must not modify them.
+func (t *Topology) ListShards() [][ReplicaCount]Node { return t.GetMembers().Shards }
+
+// GetShardCount returns the number of shards, which never falls.
+func (t *Topology) GetShardCount() int { return len(t.ListShards()) }
+
 // GetReplicas returns the nodes of shard, which counts from 1.
-func (t *Topology) GetReplicas(shard int) [ReplicaCount]Node { return t.Shards[shard-1] }
+func (t *Topology) GetReplicas(shard int) [ReplicaCount]Node { return t.ListShards()[shard-1] }
 
 // ListNodes returns all nodes, ordered by shard and replica.
 func (t *Topology) ListNodes() []Node {
-	nodes := make([]Node, 0, len(t.Shards)*ReplicaCount)
-	for _, replicas := range t.Shards {
+	shards := t.ListShards()
+	nodes := make([]Node, 0, len(shards)*ReplicaCount)
+	for _, replicas := range shards {
 		nodes = append(nodes, replicas[:]...)
 	}
 	return nodes
 }
 
 // FindNode returns the node with the given name.
-func (t *Topology) FindNode(name string) (Node, bool) {
-	for _, replicas := range t.Shards {
+func (t *Topology) FindNode(name string) (Node, bool) { return t.GetMembers().FindNode(name) }
+
+// FindNode returns the node with the given name.
+func (m Members) FindNode(name string) (Node, bool) {
+	for _, replicas := range m.Shards {
 		for _, node := range replicas {
 			if node.Name == name {
 				return node, true
@@ -82,14 +122,13 @@ func CheckClusterName(name, clusterName string) error {
 
 // WithAddresses returns a copy in which each node that updated has too takes its addresses and its zone from there.
 func (t *Topology) WithAddresses(updated *Topology) *Topology {
-	result := *t
-	result.Shards = slices.Clone(t.Shards)
+	result := t.Clone()
 	for _, source := range updated.ListNodes() {
 		if node, found := t.FindNode(source.Name); found {
 			node.PeerAddress, node.HTTPAddress, node.NativeAddress = source.PeerAddress, source.HTTPAddress, source.NativeAddress
 			node.Zone = source.Zone
-			result.Shards[node.Shard-1][node.Replica] = node
+			result.InitialShards[node.Shard-1][node.Replica] = node
 		}
 	}
-	return &result
+	return result
 }

@@ -12,7 +12,7 @@ type ZoneMember struct{ Name, Zone string }
 // DescribeZoneRisks returns a sentence for each shard, and for the coordinators, whose quorum the loss of one zone would end.
 func (t *Topology) DescribeZoneRisks(coordinators []ZoneMember) []string {
 	risks := describeZoneRisks("the coordinators", coordinators)
-	for index, replicas := range t.Shards {
+	for index, replicas := range t.ListShards() {
 		var members []ZoneMember
 		for _, node := range replicas {
 			members = append(members, ZoneMember{Name: node.Name, Zone: node.Zone})

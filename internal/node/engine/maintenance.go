@@ -34,7 +34,7 @@ var maintainMethod = peer.NewMethod[maintenanceRequest, struct{}]("engine.mainta
 
 // checkShardCount returns an error if the topology of this node lacks a shard of table.
 func (e *Engine) checkShardCount(table *schema.Table) error {
-	if shardCount := len(e.config.Topology.Shards); shardCount < table.ShardCount {
+	if shardCount := e.config.Topology.GetShardCount(); shardCount < table.ShardCount {
 		return errcode.New(errcode.BadArguments, "the table has %d shards, and the cluster file of node %s only %d: restart it with the current file",
 			table.ShardCount, e.node.Name, shardCount)
 	}

@@ -106,9 +106,9 @@ func TestOldDiskWaitsAfterHiddenRestoreOfExternalEtcd(t *testing.T) {
 
 func useExternalEtcd(s *shardtest.Shard, etcd *clientv3.Client) {
 	s.Configure = func(_ int, config *replica.Config) {
-		external := *config.Topology
+		external := config.Topology.Clone()
 		external.IsEtcdExternal = true
-		config.Etcd, config.Topology = etcd, &external
+		config.Etcd, config.Topology = etcd, external
 	}
 }
 

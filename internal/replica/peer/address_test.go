@@ -3,7 +3,6 @@ package peer_test
 import (
 	"context"
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -24,10 +23,9 @@ func TestNewAddressEndsOnlyTheCallsToTheFormerOne(t *testing.T) {
 		t.Cleanup(func() { _ = stream.Close() })
 		streams[nodeName] = stream
 	}
-	updated := *network.Topology
-	updated.Shards = slices.Clone(updated.Shards)
-	updated.Shards[0][1].PeerAddress = peertest.Start(t, 1).Topology.Shards[0][1].PeerAddress
-	client.UpdateAddresses(&updated)
+	updated := network.Topology.Clone()
+	updated.InitialShards[0][1].PeerAddress = peertest.Start(t, 1).Topology.InitialShards[0][1].PeerAddress
+	client.UpdateAddresses(updated)
 	if err := streams["s1r2"].Wait(); !errors.Is(err, peer.ErrTransport) || errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("the call to the former address returned %v, expected a transport error before its deadline", err)
 	}

@@ -89,7 +89,7 @@ func startPeerUpload(b *testing.B, tlsConfig *tls.Config, listener net.Listener,
 		return errors.Join(err, stream.Send(message{}))
 	})
 	server.Serve(listener)
-	client := peer.NewClient(peer.ClientConfig{TLS: tlsConfig, Topology: &topology.Topology{Shards: [][topology.ReplicaCount]topology.Node{{{Name: "s1r1", PeerAddress: listener.Addr().String()}}}}})
+	client := peer.NewClient(peer.ClientConfig{TLS: tlsConfig, Topology: &topology.Topology{InitialShards: [][topology.ReplicaCount]topology.Node{{{Name: "s1r1", PeerAddress: listener.Addr().String()}}}}})
 	b.Cleanup(client.Close)
 	if len(payload) < 1<<10 {
 		echoMethod.Handle(server, func(context.Context, *message) (*message, error) { return nil, nil })

@@ -82,7 +82,7 @@ func checkHello(actual hello, nodes *topology.Topology, ownName string, minVersi
 	case actual.member != expected.member:
 		return newOrderError(actual.member, expected.member)
 	// While shards are being added, this node's file can lack that of the sender.
-	case actual.Sender != expected.Sender && (expected.Sender.Shard != 0 || actual.Sender.Shard <= len(nodes.Shards)):
+	case actual.Sender != expected.Sender && (expected.Sender.Shard != 0 || actual.Sender.Shard <= nodes.GetShardCount()):
 		return newOrderError(actual.Sender, expected.Sender)
 	}
 	return nil

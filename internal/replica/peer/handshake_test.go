@@ -11,7 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
 
-var testTopology = &topology.Topology{ClusterName: "main", ClusterID: "own", Shards: [][topology.ReplicaCount]topology.Node{
+var testTopology = &topology.Topology{ClusterName: "main", ClusterID: "own", InitialShards: [][topology.ReplicaCount]topology.Node{
 	{{Name: "s1r1", Shard: 1}, {Name: "s1r2", Shard: 1, Replica: 1}, {Name: "s1r3", Shard: 1, Replica: 2}},
 }}
 

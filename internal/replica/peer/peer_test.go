@@ -248,14 +248,14 @@ func TestUndeliverableRequestIsNotSent(t *testing.T) {
 	frozen, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer frozen.Close()
-	address := network.Topology.Shards[0][1].PeerAddress
+	address := network.Topology.InitialShards[0][1].PeerAddress
 	for name, test := range map[string]struct {
 		clusterName, nodeName, address, expected string
 		sizeBytes                                int
 	}{
 		"other cluster":  {"other", "s1r2", address, `the caller in "other"`, 0},
 		"other node":     {"main", "s9r9", address, `reached node "s1r2"`, 0},
-		"unknown method": {"main", "s1r3", network.Topology.Shards[0][2].PeerAddress, "has no handler", 0},
+		"unknown method": {"main", "s1r3", network.Topology.InitialShards[0][2].PeerAddress, "has no handler", 0},
 		"too large":      {"main", "s1r2", address, "exceed the limit", peer.MaxMessageBytes},
 		"frozen":         {"main", "s1r2", frozen.Addr().String(), "no response within", 0},
 	} {
@@ -263,7 +263,7 @@ func TestUndeliverableRequestIsNotSent(t *testing.T) {
 			node, _ := network.Topology.FindNode(test.nodeName)
 			node.Name, node.PeerAddress = test.nodeName, test.address
 			nodes := [topology.ReplicaCount]topology.Node{node}
-			client := peer.NewClient(peer.ClientConfig{Topology: &topology.Topology{ClusterName: test.clusterName, Shards: [][topology.ReplicaCount]topology.Node{nodes}}})
+			client := peer.NewClient(peer.ClientConfig{Topology: &topology.Topology{ClusterName: test.clusterName, InitialShards: [][topology.ReplicaCount]topology.Node{nodes}}})
 			defer client.Close()
 			_, err := echoMethod.Call(t.Context(), client, test.nodeName, &message{Text: strings.Repeat("x", test.sizeBytes)})
 			if !errors.Is(err, peer.ErrNotSent) || !strings.Contains(err.Error(), test.expected) {

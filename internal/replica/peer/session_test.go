@@ -52,9 +52,9 @@ func startFreezableNode(t *testing.T) (*Server, *Client, *freezableListener) {
 			server.serveTransport(freezableTransport{newSocketTransport(accepted, nil, nil), listener, listener.acceptedCount.Add(1)}, "test")
 		}
 	}()
-	nodes := testTopology.Shards[0]
+	nodes := testTopology.InitialShards[0]
 	nodes[0].PeerAddress = socket.Addr().String()
-	client := NewClient(ClientConfig{Topology: &topology.Topology{ClusterName: testTopology.ClusterName, ClusterID: testTopology.ClusterID, Shards: [][topology.ReplicaCount]topology.Node{nodes}}})
+	client := NewClient(ClientConfig{Topology: &topology.Topology{ClusterName: testTopology.ClusterName, ClusterID: testTopology.ClusterID, InitialShards: [][topology.ReplicaCount]topology.Node{nodes}}})
 	t.Cleanup(func() {
 		client.Close()
 		require.NoError(t, socket.Close())

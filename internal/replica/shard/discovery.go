@@ -26,7 +26,7 @@ func (c *Client) discover(group manifest.GroupID, excluded string) discovery {
 
 func (c *Client) queryReplicas(group manifest.GroupID, excluded string) discovery {
 	result := discovery{refusal: replication.Reply{Outcome: replication.Refused, Code: errcode.TooFewLiveReplicas, Message: "no replica answered"}}
-	if group.Shard < 1 || group.Shard > len(c.topology.Shards) {
+	if group.Shard < 1 || group.Shard > c.topology.GetShardCount() {
 		result.refusal.Message = "this node's configuration lacks the shard"
 		return result
 	}

@@ -39,14 +39,14 @@ func TestUnreachableLeaderIsCalledThroughFollower(t *testing.T) {
 					}
 				}()
 			}
-			nodes := *network.Topology
-			nodes.Shards = [][topology.ReplicaCount]topology.Node{nodes.Shards[0]}
-			nodes.Shards[0][0].PeerAddress = listener.Addr().String()
-			peers := peer.NewClient(peer.ClientConfig{Topology: &nodes})
+			nodes := network.Topology.Clone()
+			nodes.InitialShards = [][topology.ReplicaCount]topology.Node{nodes.InitialShards[0]}
+			nodes.InitialShards[0][0].PeerAddress = listener.Addr().String()
+			peers := peer.NewClient(peer.ClientConfig{Topology: nodes})
 			defer peers.Close()
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			for client := shard.NewClient(&nodes, peers); ; {
+			for client := shard.NewClient(nodes, peers); ; {
 				version, err := client.ReadVersion(ctx, manifest.GroupID{Table: "table", Shard: 1})
 				if version == expectedVersion {
 					return

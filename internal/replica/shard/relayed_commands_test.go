@@ -26,12 +26,12 @@ func startWithUnreachableLeader(t *testing.T) (*peertest.Network, *Client) {
 		NewClient(network.Topology, network.Clients[nodeName]).HandleRelays(server)
 	}
 	network.Servers["s2r1"].Close()
-	nodes := *network.Topology
-	nodes.Shards = [][topology.ReplicaCount]topology.Node{nodes.Shards[0], nodes.Shards[1]}
-	nodes.Shards[0][0].PeerAddress = nodes.Shards[1][0].PeerAddress
-	peers := peer.NewClient(peer.ClientConfig{Topology: &nodes})
+	nodes := network.Topology.Clone()
+	nodes.InitialShards = [][topology.ReplicaCount]topology.Node{nodes.InitialShards[0], nodes.InitialShards[1]}
+	nodes.InitialShards[0][0].PeerAddress = nodes.InitialShards[1][0].PeerAddress
+	peers := peer.NewClient(peer.ClientConfig{Topology: nodes})
 	t.Cleanup(peers.Close)
-	return network, NewClient(&nodes, peers)
+	return network, NewClient(nodes, peers)
 }
 
 func TestRestoreReachesLeaderThroughFollower(t *testing.T) {

@@ -121,14 +121,14 @@ func New(t testing.TB, etcd *clientv3.Client, clusterName string) *Shard {
 // NewCluster is New for shardCount shards that reach each other. Each has its own Catalog.
 func NewCluster(t testing.TB, etcd *clientv3.Client, clusterName string, shardCount int) (shards []*Shard) {
 	t.Helper()
-	cluster := &topology.Topology{ClusterName: clusterName, Shards: make([][topology.ReplicaCount]topology.Node, shardCount)}
+	cluster := &topology.Topology{ClusterName: clusterName, InitialShards: make([][topology.ReplicaCount]topology.Node, shardCount)}
 	for shardIndex := range shardCount {
 		group := manifest.GroupID{Table: Table.UUID, Shard: shardIndex + 1}
 		s := &Shard{t: t, etcd: etcd, Prefix: etcdstore.GetGroupPrefix(clusterName, group), topology: cluster, group: group}
 		for index := range s.Replicas {
 			r := &Replica{Name: fmt.Sprintf("s%dr%d", group.Shard, index+1), Disk: NewDisk(), FatalErrors: make(chan error, 1), reservedPort: reservePort(t)}
 			s.Replicas[index] = r
-			cluster.Shards[shardIndex][index] = topology.Node{Name: r.Name, Shard: group.Shard, Replica: index, PeerAddress: r.reservedPort.listener.Addr().String()}
+			cluster.InitialShards[shardIndex][index] = topology.Node{Name: r.Name, Shard: group.Shard, Replica: index, PeerAddress: r.reservedPort.listener.Addr().String()}
 		}
 		shards = append(shards, s)
 	}

@@ -96,7 +96,7 @@ func (r *restorer) forceGeneration(ctx context.Context, o consensus.Observation)
 }
 
 func (r *restorer) planForcedEntry(ctx context.Context, o consensus.Observation) (_ *consensus.Entry, err error) {
-	voters := consensus.GetDefaultVoters(len(r.config.Topology.Shards)).ListAnswering(o.Reports)
+	voters := consensus.GetDefaultVoters(r.config.Topology.GetShardCount()).ListAnswering(o.Reports)
 	if voters == nil {
 		r.report.WaitingFor = o.ListAbsentVoters()
 		return nil, fmt.Errorf("it needs two running nodes, which can be empty, in one of the first %d shards", consensus.MaximumVoterCount)

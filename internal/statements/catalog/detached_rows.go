@@ -20,7 +20,7 @@ func (c *Catalog) recordDetachedRows(state *ddl.State, isChecked map[manifest.Gr
 		}
 	}
 	groups := slices.DeleteFunc(listGroups(state, tableUUIDs), func(group manifest.GroupID) bool {
-		return isChecked[group] || group.Shard > len(c.config.Topology.Shards) || state.FindTableByUUID(group.Table).DetachedRows[group.Shard] != nil
+		return isChecked[group] || group.Shard > c.config.Topology.GetShardCount() || state.FindTableByUUID(group.Table).DetachedRows[group.Shard] != nil
 	})
 	if len(groups) == 0 {
 		return

@@ -25,7 +25,7 @@ const unavailableTimeout = 8 * time.Second
 // Execute runs a statement that ddl.Plan accepts. It returns when every group of the table has logged the statement, and two
 // nodes of each of its shards have installed it. If a statement that fails can have an effect, its error is a permanent Unfinished.
 func (c *Catalog) Execute(ctx context.Context, statement sql.Statement, sessionDatabase string) error {
-	request := ddl.Request{FormatVersion: c.config.FormatVersion, Statement: statement, Database: sessionDatabase, ShardCount: len(c.config.Topology.Shards)}
+	request := ddl.Request{FormatVersion: c.config.FormatVersion, Statement: statement, Database: sessionDatabase, ShardCount: c.config.Topology.GetShardCount()}
 	request.DescribeQuery, request.CheckProjection, request.CheckRollup = c.config.DescribeQuery, c.config.CheckProjection, c.config.CheckRollup
 	var entry ddl.Entry
 	var planError error

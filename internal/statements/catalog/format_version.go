@@ -24,7 +24,7 @@ func (c *Catalog) RaiseFormatVersion(ctx context.Context, version clusterformat.
 	if err != nil {
 		return fmt.Errorf("the catalog is unavailable: %w", err)
 	}
-	if shards, err := c.publish(ctx, c.current.Load().history.GetHead(), len(c.config.Topology.Shards)); err != nil {
+	if shards, err := c.publish(ctx, c.current.Load().history.GetHead(), c.config.Topology.GetShardCount()); err != nil {
 		return fmt.Errorf("the version is in the catalog, but is pending in %s: %w", formatShards(shards), err)
 	}
 	return nil

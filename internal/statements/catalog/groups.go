@@ -135,7 +135,7 @@ func (c *Catalog) recordAbandonedStarts() {
 		var groups []manifest.GroupID
 		for _, table := range state.ListTables() {
 			for _, shardNumber := range table.UnstartedShards {
-				if uuid := table.Definition.UUID; earlier.FindTableByUUID(uuid) != nil && shardNumber <= len(c.config.Topology.Shards) {
+				if uuid := table.Definition.UUID; earlier.FindTableByUUID(uuid) != nil && shardNumber <= c.config.Topology.GetShardCount() {
 					groups = append(groups, manifest.GroupID{Table: uuid, Shard: shardNumber})
 				}
 			}

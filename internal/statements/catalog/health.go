@@ -50,7 +50,7 @@ func (c *Catalog) CheckHealth(ctx context.Context) Health {
 	decision := consensus.Decide(o)
 	health := Health{
 		ReadError: decision.Err, WriteError: o.CheckWritable(), AbsentVoters: o.ListAbsentVoters(),
-		VoterCount: len(consensus.GetDefaultVoters(len(o.Topology.Shards))), InstallErrors: map[string]string{}, RequiredCommand: formatRequiredCommand(o),
+		VoterCount: len(consensus.GetDefaultVoters(o.Topology.GetShardCount())), InstallErrors: map[string]string{}, RequiredCommand: formatRequiredCommand(o),
 	}
 	switch {
 	case decision.Err == nil && len(o.History) == 0:

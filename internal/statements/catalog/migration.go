@@ -53,7 +53,7 @@ func (c *Catalog) planFirstEntry(ctx context.Context, o consensus.Observation) (
 		change.FormatVersion = clusterformat.Current
 	}
 	entry := c.newEntry(nil, change)
-	entry.Voters, entry.LegacyVersion = consensus.GetDefaultVoters(len(c.config.Topology.Shards)), legacyVersion
+	entry.Voters, entry.LegacyVersion = consensus.GetDefaultVoters(c.config.Topology.GetShardCount()), legacyVersion
 	return consensus.EncodeEntry(entry), nil
 }
 

@@ -64,7 +64,7 @@ func (c *Catalog) gatherReports(ctx context.Context, count int, timeout time.Dur
 // listCandidates returns the nodes of the shards that can vote.
 func (c *Catalog) listCandidates() []topology.Node {
 	var nodes []topology.Node
-	for _, shardNumber := range consensus.GetDefaultVoters(len(c.config.Topology.Shards)) {
+	for _, shardNumber := range consensus.GetDefaultVoters(c.config.Topology.GetShardCount()) {
 		replicas := c.config.Topology.GetReplicas(shardNumber)
 		nodes = append(nodes, replicas[:]...)
 	}

@@ -42,5 +42,5 @@ func (c *Catalog) sleepWithJitter(ctx context.Context, meanDuration time.Duratio
 
 // scaleDelay lengthens the delay between retries with the cluster, so that its nodes together send a bounded number each second.
 func (c *Catalog) scaleDelay(delay time.Duration) time.Duration {
-	return delay + time.Duration(len(c.config.Topology.Shards))*3*time.Millisecond
+	return delay + time.Duration(c.config.Topology.GetShardCount())*3*time.Millisecond
 }

@@ -139,7 +139,7 @@ func (c *simulatedCluster) findNode(name string) *simulatedNode {
 // startNode starts a process unless the node has one. The caller does not hold the mutex.
 func (c *simulatedCluster) startNode(n *simulatedNode) {
 	unlock := c.lock()
-	if n.process != nil || c.ctx.Err() != nil || n.Shard > len(c.topology.Shards) {
+	if n.process != nil || c.ctx.Err() != nil || n.Shard > c.topology.GetShardCount() {
 		unlock()
 		return
 	}

@@ -78,7 +78,7 @@ func (c *simulatedCluster) cutOffFromNodes(duration time.Duration, nodes ...*sim
 
 func (p *simulatedProcess) canReach(target *simulatedNode) bool {
 	return target.process != nil && target.process.catalog != nil && target.getSide() == p.node.getSide() &&
-		target.Shard <= len(p.catalog.config.Topology.Shards)
+		target.Shard <= p.catalog.config.Topology.GetShardCount()
 }
 
 func (p *simulatedProcess) newEnvironment() environment {

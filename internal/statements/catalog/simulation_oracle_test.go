@@ -313,7 +313,7 @@ func (c *simulatedCluster) findDifference() string {
 	switch {
 	case witness.Witness != consensus.WitnessCurrent || witness.Undecided != nil:
 		return "the witness is not current"
-	case !slices.Equal(first.history.GetVoters(), consensus.GetDefaultVoters(len(c.topology.Shards))):
+	case !slices.Equal(first.history.GetVoters(), consensus.GetDefaultVoters(c.topology.GetShardCount())):
 		return fmt.Sprint("the voters are ", first.history.GetVoters())
 	case slices.ContainsFunc(first.state.ListTables(), func(table *ddl.Table) bool { return len(table.UnstartedShards) > 0 }):
 		return "a started group is not recorded"

@@ -167,14 +167,14 @@ func runSimulation(t *testing.T, seed uint64, size clusterSize, faults profile, 
 }
 
 func (c *simulatedCluster) setShardCount(shardCount int) {
-	c.topology = &topology.Topology{Shards: make([][topology.ReplicaCount]topology.Node, shardCount)}
+	c.topology = &topology.Topology{InitialShards: make([][topology.ReplicaCount]topology.Node, shardCount)}
 	for _, n := range c.listMembers() {
-		c.topology.Shards[n.Shard-1][n.Replica] = n.Node
+		c.topology.InitialShards[n.Shard-1][n.Replica] = n.Node
 	}
 }
 
 func (c *simulatedCluster) listMembers() []*simulatedNode {
-	return c.nodes[:len(c.topology.Shards)*topology.ReplicaCount]
+	return c.nodes[:c.topology.GetShardCount()*topology.ReplicaCount]
 }
 
 func (c *simulatedCluster) startNodes() {

@@ -14,7 +14,7 @@ func (c *Catalog) handleReport(context.Context, *struct{}) (*consensus.Report, e
 func (c *Catalog) buildReport(acceptor consensus.Acceptor) *consensus.Report {
 	report := &consensus.Report{
 		Node: c.node.Name, Shard: c.node.Shard, Position: c.current.Load().getPosition(), Acceptor: acceptor,
-		ShardCount: len(c.config.Topology.Shards), HasTables: c.hasTables, DivergedNodes: c.listDivergedNodes(),
+		ShardCount: c.config.Topology.GetShardCount(), HasTables: c.hasTables, DivergedNodes: c.listDivergedNodes(),
 	}
 	if acceptor.Record.Vote.Base != report.Position.Head {
 		report.Acceptor.Record.Vote.Entry = nil // Its index is decided.

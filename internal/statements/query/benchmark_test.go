@@ -15,7 +15,7 @@ import (
 // addEventsTable registers the events table, without rows, and returns its UUID.
 func (c *testCluster) addEventsTable() string {
 	table := parttest.NewEventsTable()
-	table.UUID, table.ShardCount = "events/benchmark", len(c.network.Topology.Shards)
+	table.UUID, table.ShardCount = "events/benchmark", c.network.Topology.GetShardCount()
 	c.tables["events"] = table
 	return table.UUID
 }

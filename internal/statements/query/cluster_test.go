@@ -197,7 +197,7 @@ func (c *testCluster) createTable(definition string) {
 	var source blockCollector
 	_, err := c.nodes["s1r1"].runInto(c.t.Context(), match[4], &source)
 	require.NoError(c.t, err)
-	shards := c.network.Topology.Shards
+	shards := c.network.Topology.InitialShards
 	// Layouts are cached by UUID, so it has to identify the columns.
 	table := &schema.Table{UUID: match[1] + "/" + match[4], Name: match[1], Version: 1, ShardCount: len(shards), PartitionBy: []string{match[2]}}
 	for index, field := range source.fields {

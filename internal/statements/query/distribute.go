@@ -63,7 +63,7 @@ type distribution struct {
 // newDistribution returns the distribution of steps over source, and the columns before a final aggregation.
 func (x *execution) newDistribution(ctx context.Context, source plan.Source, steps []plan.Step) (*distribution, []column.Field, error) {
 	d := &distribution{execution: x, fragment: fragment{Session: x.session, Source: source, Steps: steps}, data: map[string]plan.Data{}}
-	shardCount := len(x.config.Topology.Shards)
+	shardCount := x.config.Topology.GetShardCount()
 	if table := source.Table; table != nil {
 		if table.ShardCount > shardCount {
 			return nil, nil, errcode.New(errcode.AllConnectionTriesFailed, "table %s has %d shards, but the configuration lists %d", table.Name, table.ShardCount, shardCount)
@@ -213,7 +213,7 @@ func (d *distribution) listTargets() []*target {
 		case scope == plan.OneReplicaPerShard:
 			targets = append(targets, d.newShardTarget(index))
 		case scope == plan.AllReplicas:
-			for _, node := range d.config.Topology.Shards[index] {
+			for _, node := range d.config.Topology.ListShards()[index] {
 				targets = append(targets, d.newTarget(formatNodeTarget(node.Name), formatShardTarget(index), node.Name))
 			}
 		case d.node.Shard == index+1:
@@ -225,7 +225,7 @@ func (d *distribution) listTargets() []*target {
 
 func (d *distribution) newShardTarget(index int) *target {
 	name := formatShardTarget(index)
-	return d.newTarget(name, name, d.orderReplicas(d.config.Topology.Shards[index])...)
+	return d.newTarget(name, name, d.orderReplicas(d.config.Topology.ListShards()[index])...)
 }
 
 func formatShardTarget(index int) string { return fmt.Sprintf("shard %d", index+1) }

@@ -61,7 +61,7 @@ func (a *attempt) acceptOffer(size operator.StateSize) (_ retention, err error) 
 	input := &t.exchange.input
 	if input.Layout.Count == 0 {
 		reducerCount := size.SizeBytes * t.targetCount / (t.environment.Memory.GetLimitBytes() / reducerShare)
-		input.Layout.Count = int(min(max(reducerCount, 2), int64(len(t.config.Topology.Shards))))
+		input.Layout.Count = int(min(max(reducerCount, 2), int64(t.config.Topology.GetShardCount())))
 		input.Layout.DividesSets = t.aggregation.HasSets() && (len(input.Aggregate.Keys) == 0 || size.SizeBytes >= minimumDividedGroupBytes*size.GroupCount)
 	}
 	return retention{LeaseID: a.bucketLease.id, Layout: input.Layout}, nil
@@ -140,7 +140,7 @@ func (d *distribution) buildReducers(ctx context.Context, groupFields []column.F
 
 // listReducers returns a target for each bucket. Any node can merge one, so it has the replicas of two shards as candidates.
 func (d *distribution) listReducers() []*target {
-	shards, targets := d.config.Topology.Shards, make([]*target, d.fragment.Exchange.Layout.Count)
+	shards, targets := d.config.Topology.ListShards(), make([]*target, d.fragment.Exchange.Layout.Count)
 	for bucket := range targets {
 		name, index := fmt.Sprintf("bucket %d", bucket+1), d.node.Shard-1+bucket
 		targets[bucket] = d.newTarget(name, name, slices.Concat(d.orderReplicas(shards[index%len(shards)]), d.orderReplicas(shards[(index+1)%len(shards)]))...)

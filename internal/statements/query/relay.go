@@ -37,7 +37,7 @@ func (d *distribution) readThroughRelays(ctx context.Context) ([]*target, error)
 		// Each shard has its own choice of relays, so that their work is spread evenly. It is the relay of its own group.
 		relayShard := group[(d.node.Shard-1-group[0]+len(group)*len(d.shardIndexes))%len(group)]
 		name := fmt.Sprintf("shards %d to %d", group[0]+1, group[len(group)-1]+1)
-		relay := tree.newTarget(name, name, d.orderReplicas(d.config.Topology.Shards[relayShard])...)
+		relay := tree.newTarget(name, name, d.orderReplicas(d.config.Topology.ListShards()[relayShard])...)
 		relay.relayedShards, relay.candidates = group, slices.DeleteFunc(relay.candidates, func(c candidate) bool { return c.isFallback })
 		relays = append(relays, relay)
 	}

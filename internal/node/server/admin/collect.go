@@ -143,7 +143,7 @@ func (h *Handler) buildNodeReport(ctx context.Context) *nodeReport {
 		Version:        version.GetBuild(),
 		StartTime:      h.startTime,
 		IsDraining:     h.isDraining.Load(),
-		ShardCount:     len(h.config.Topology.Shards),
+		ShardCount:     h.config.Topology.GetShardCount(),
 		Groups:         h.config.Host.GetStatus(ctx, shard.StatusRequest{}),
 		Restores:       keepNewestRestores(h.config.Host.ListRestores()),
 		Kafka:          h.config.ListKafkaStatuses(),

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -20,10 +19,9 @@ func TestStatusWithoutLinkToLeader(t *testing.T) {
 			handleReportRelays(network.Servers[nodeName], network.Clients[nodeName], func(string) bool { return hasRelayLink })
 		}
 		network.Servers["s3r1"].Close() // The third shard only supplies an address that refuses connections.
-		cluster := *network.Topology
-		cluster.Shards = slices.Clone(cluster.Shards)
-		cluster.Shards[0][0].PeerAddress = cluster.Shards[2][0].PeerAddress
-		peers := peer.NewClient(peer.ClientConfig{Topology: &cluster})
+		cluster := network.Topology.Clone()
+		cluster.InitialShards[0][0].PeerAddress = cluster.InitialShards[2][0].PeerAddress
+		peers := peer.NewClient(peer.ClientConfig{Topology: cluster})
 		t.Cleanup(peers.Close)
 		observed.reports = collectReports(t.Context(), peers, observed.topology, "s2r1")
 		status := evaluateCluster(observed)

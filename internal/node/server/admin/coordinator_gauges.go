@@ -26,7 +26,7 @@ func (g *coordinatorGauges) startCheck(config *Config) {
 		return
 	}
 	node, _ := config.Topology.FindNode(config.NodeName)
-	interval := time.Duration(len(config.Topology.Shards)) * coordinatorCheckIntervalPerShard
+	interval := time.Duration(config.Topology.GetShardCount()) * coordinatorCheckIntervalPerShard
 	offset := time.Duration(node.Shard-1) * coordinatorCheckIntervalPerShard
 	time.AfterFunc(offset, func() {
 		failingCount, hasQuorum := int64(0), false

@@ -15,10 +15,10 @@ import (
 func TestSimultaneousScrapesStartThreeCoordinatorChecksPerSecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const shardCount = 20
-		cluster := &topology.Topology{Shards: make([][topology.ReplicaCount]topology.Node, shardCount)}
-		for index := range cluster.Shards {
+		cluster := &topology.Topology{InitialShards: make([][topology.ReplicaCount]topology.Node, shardCount)}
+		for index := range cluster.InitialShards {
 			for replica := range topology.ReplicaCount {
-				cluster.Shards[index][replica] = topology.Node{Name: fmt.Sprintf("s%dr%d", index+1, replica+1), Shard: index + 1, Replica: replica}
+				cluster.InitialShards[index][replica] = topology.Node{Name: fmt.Sprintf("s%dr%d", index+1, replica+1), Shard: index + 1, Replica: replica}
 			}
 		}
 		var checkCount atomic.Int64

@@ -58,7 +58,7 @@ func evaluateCluster(observed observation) *ClusterStatus {
 	}}
 	e.evaluateCoordinators()
 	var restores []shard.RestoreReport
-	for shardIndex, replicas := range e.topology.Shards {
+	for shardIndex, replicas := range e.topology.ListShards() {
 		e.status.Shards = append(e.status.Shards, ShardStatus{Shard: shardIndex + 1, Health: Healthy})
 		for _, node := range replicas {
 			e.evaluateNode(node)
@@ -257,7 +257,7 @@ func getReplicaState(group shard.GroupStatus) string {
 
 func (e *evaluator) evaluateTable(table tableIdentity) {
 	status := TableStatus{Name: table.name, ShardCount: table.shardCount}
-	for shardNumber := 1; shardNumber <= min(table.shardCount, len(e.topology.Shards)); shardNumber++ {
+	for shardNumber := 1; shardNumber <= min(table.shardCount, e.topology.GetShardCount()); shardNumber++ {
 		replicas := e.groups[manifest.GroupID{Table: table.uuid, Shard: shardNumber}]
 		var largest shard.GroupStatus
 		for _, replica := range replicas {

@@ -12,7 +12,7 @@ import (
 // evaluateStreams reports a pause only in a table that is known to have streams. A batch of any other is told of it.
 func (e *evaluator) evaluateStreams(table tableIdentity) {
 	var replicas []shard.GroupStatus
-	for shardNumber := 1; shardNumber <= min(table.shardCount, len(e.topology.Shards)); shardNumber++ {
+	for shardNumber := 1; shardNumber <= min(table.shardCount, e.topology.GetShardCount()); shardNumber++ {
 		replicas = append(replicas, e.groups[manifest.GroupID{Table: table.uuid, Shard: shardNumber}]...)
 	}
 	hasStreams := slices.ContainsFunc(replicas, func(replica shard.GroupStatus) bool { return replica.HasStreams })

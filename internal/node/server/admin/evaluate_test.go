@@ -41,7 +41,7 @@ func changeSecondShard(observed *observation, change func(*shard.GroupStatus)) {
 
 func TestQuorumInOneZoneIsNotice(t *testing.T) {
 	observed := observeHealthyCluster()
-	observed.topology.Shards[1][0].Zone, observed.topology.Shards[1][2].Zone = "a", "a"
+	observed.topology.InitialShards[1][0].Zone, observed.topology.InitialShards[1][2].Zone = "a", "a"
 	status := evaluateCluster(observed)
 	if status.Health != Healthy || len(status.Notices) != 1 || !strings.Contains(status.Notices[0].Description, "zone a, which has s2r1 and s2r3") {
 		t.Errorf("%s with notices %+v, expected %s with one that names s2r1 and s2r3", status.Health, status.Notices, Healthy)

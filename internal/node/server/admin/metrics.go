@@ -83,7 +83,7 @@ func (c groupCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(buildDescription, 1, version.GetBuild(), c.handler.config.NodeName)
 	node, _ := c.handler.config.Topology.FindNode(c.handler.config.NodeName)
 	sendGauge(shardDescription, float64(node.Shard))
-	sendGauge(shardCountDescription, float64(len(c.handler.config.Topology.Shards)))
+	sendGauge(shardCountDescription, float64(c.handler.config.Topology.GetShardCount()))
 	sendGauge(formatVersionDescription, float64(report.FormatVersion))
 	sendGauge(diskFreeDescription, float64(report.DiskFreeBytes))
 	sendGauge(diskTotalDescription, float64(report.DiskTotalBytes))

@@ -90,7 +90,7 @@ func (r SalvageRequest) validate(shardCount int) error {
 }
 
 func (h *Handler) runSalvage(ctx context.Context, request SalvageRequest) (*SalvageResponse, error) {
-	if err := request.validate(len(h.config.Topology.Shards)); err != nil {
+	if err := request.validate(h.config.Topology.GetShardCount()); err != nil {
 		return nil, err
 	}
 	if err := h.config.Host.GetFormatVersion().Require(clusterformat.Version4, "`lodestone salvage`"); err != nil {
@@ -165,7 +165,7 @@ func (h *Handler) findHeldGroups(ctx context.Context, tables []*schema.Table, se
 		}
 	}
 	for _, table := range tables {
-		for shard := 1; shard <= len(h.config.Topology.Shards); shard++ {
+		for shard := 1; shard <= h.config.Topology.GetShardCount(); shard++ {
 			if hasHeldFiles[manifest.GroupID{Table: table.UUID, Shard: shard}] {
 				groups = append(groups, heldGroup{table, shard})
 			}

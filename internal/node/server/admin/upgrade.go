@@ -104,8 +104,8 @@ func listFinalizedNodes(cluster *topology.Topology, reports map[string]*nodeRepo
 			blockers = append(blockers, report.LinkError)
 		case report.MaxFormatVersion < clusterformat.Current:
 			blockers = append(blockers, fmt.Sprintf("%s runs the earlier release %s", node.Name, report.Version))
-		case report.ShardCount != len(cluster.Shards):
-			blockers = append(blockers, fmt.Sprintf("the cluster file of %s has %d shards, expected %d", node.Name, report.ShardCount, len(cluster.Shards)))
+		case report.ShardCount != cluster.GetShardCount():
+			blockers = append(blockers, fmt.Sprintf("the cluster file of %s has %d shards, expected %d", node.Name, report.ShardCount, cluster.GetShardCount()))
 		default:
 			names = append(names, node.Name)
 		}

@@ -2,7 +2,6 @@ package peertest
 
 import (
 	"net"
-	"slices"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
@@ -21,10 +20,9 @@ func NewClientWithoutLink(t testing.TB, cluster *topology.Topology, localServer 
 			_ = connection.Close()
 		}
 	}()
-	changed := *cluster
-	changed.Shards = slices.Clone(cluster.Shards)
-	changed.Shards[target.Shard-1][target.Replica].PeerAddress = listener.Addr().String()
-	client := peer.NewClient(peer.ClientConfig{Topology: &changed, LocalServer: localServer})
+	changed := cluster.Clone()
+	changed.InitialShards[target.Shard-1][target.Replica].PeerAddress = listener.Addr().String()
+	client := peer.NewClient(peer.ClientConfig{Topology: changed, LocalServer: localServer})
 	t.Cleanup(client.Close)
 	return client
 }

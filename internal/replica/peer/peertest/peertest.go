@@ -35,7 +35,7 @@ func StartWithTLS(t testing.TB, shardCount int, tlsConfig *tls.Config) *Network 
 	t.Helper()
 	network := &Network{
 		tlsConfig: tlsConfig,
-		Topology:  &topology.Topology{ClusterName: "main", Shards: make([][topology.ReplicaCount]topology.Node, shardCount)},
+		Topology:  &topology.Topology{ClusterName: "main", InitialShards: make([][topology.ReplicaCount]topology.Node, shardCount)},
 		Servers:   map[string]*peer.Server{},
 		Clients:   map[string]*peer.Client{},
 	}
@@ -43,7 +43,7 @@ func StartWithTLS(t testing.TB, shardCount int, tlsConfig *tls.Config) *Network 
 		for replica := range topology.ReplicaCount {
 			name := fmt.Sprintf("s%dr%d", shardIndex+1, replica+1)
 			address := network.startServer(t, name, reserveAddress(t))
-			network.Topology.Shards[shardIndex][replica] = topology.Node{Name: name, Shard: shardIndex + 1, Replica: replica, PeerAddress: address}
+			network.Topology.InitialShards[shardIndex][replica] = topology.Node{Name: name, Shard: shardIndex + 1, Replica: replica, PeerAddress: address}
 		}
 	}
 	for name := range network.Servers {

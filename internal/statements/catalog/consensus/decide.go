@@ -167,12 +167,12 @@ func (o Observation) FindRequiredLosses() []string {
 
 // checkFirstEvidence decides whether a history can begin.
 func (o Observation) checkFirstEvidence(d Decision) error {
-	for shard := 1; shard <= len(o.Topology.Shards); shard++ {
+	for shard := 1; shard <= o.Topology.GetShardCount(); shard++ {
 		if countReports(o.Reports, shard).reportCount < shardQuorum {
 			return fmt.Errorf("%w: its first start needs two nodes of shard %d%s", ErrNoEvidence, shard, o.describeNodes())
 		}
 	}
-	voters := GetDefaultVoters(len(o.Topology.Shards))
+	voters := GetDefaultVoters(o.Topology.GetShardCount())
 	switch isMigration := o.isMigration(); {
 	case isMigration && !o.provesNewestLegacyCopy(voters), !isMigration && !voters.isReadQuorum(voters.filter(o.provesNoEntry)):
 		return fmt.Errorf("%w: too few nodes can prove that no newer copy exists%s", ErrNoEvidence, o.describeNodes())
@@ -214,7 +214,7 @@ func (o Observation) FindReport(nodeName string) *Report {
 
 // ListAbsentVoters returns the nodes that could vote, and are not among Reports.
 func (o Observation) ListAbsentVoters() (names []string) {
-	for _, shard := range GetDefaultVoters(len(o.Topology.Shards)) {
+	for _, shard := range GetDefaultVoters(o.Topology.GetShardCount()) {
 		for _, node := range o.Topology.GetReplicas(shard) {
 			if o.FindReport(node.Name) == nil {
 				names = append(names, node.Name)
@@ -296,7 +296,7 @@ func (o Observation) newDivergedWitnessError() error {
 
 // PlanVoters returns the voters that the cluster file implies, if the history has others and they can take over. Otherwise it returns nil.
 func (o Observation) PlanVoters() Voters {
-	voters := GetDefaultVoters(len(o.Topology.Shards))
+	voters := GetDefaultVoters(o.Topology.GetShardCount())
 	// A node cannot reach the shards that its cluster file lacks.
 	hasOtherFile := slices.ContainsFunc(o.Reports, func(report Report) bool { return min(report.ShardCount, MaximumVoterCount) != len(voters) })
 	if hasOtherFile || slices.Equal(voters, o.History.GetVoters()) || !voters.HasVerifiedWriteQuorum(o.Reports) {

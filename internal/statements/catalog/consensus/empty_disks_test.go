@@ -12,10 +12,10 @@ import (
 // observeRestartedShard returns one voting shard with emptyCount empty disks, no verified process and a damaged witness.
 func observeRestartedShard(emptyCount int) Observation {
 	o := observeShards(Voters{1}, 1)
-	o.Topology.Shards = o.Topology.Shards[:1]
+	o.Topology.InitialShards = o.Topology.InitialShards[:1]
 	for index := range o.Reports {
 		o.Reports[index].Acceptor = Acceptor{Record: Record{HasCaughtUp: index >= emptyCount}}
-		o.Topology.Shards[0][index] = topology.Node{Name: o.Reports[index].Node, Shard: 1, Replica: index}
+		o.Topology.InitialShards[0][index] = topology.Node{Name: o.Reports[index].Node, Shard: 1, Replica: index}
 	}
 	return o
 }

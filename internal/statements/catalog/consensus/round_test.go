@@ -16,7 +16,7 @@ import (
 func observeShards(voters Voters, answeringCount int) Observation {
 	stored := registry.StampedValue{Value: EncodePlaceholder(1), Stamp: registry.Stamp{Lineage: 1, CreateRevision: 1, Version: 1}}
 	o := Observation{
-		Topology: &topology.Topology{Shards: make([][topology.ReplicaCount]topology.Node, 3)}, Observer: "0",
+		Topology: &topology.Topology{InitialShards: make([][topology.ReplicaCount]topology.Node, 3)}, Observer: "0",
 		History: History{EncodeEntry(Entry{ID: 1, Voters: voters})}, Witness: DecodeWitness(stored, nil),
 	}
 	for index := range answeringCount * topology.ReplicaCount {
