@@ -64,6 +64,9 @@ func newSalvageAction(action recovery.Action, summary, details string) *cobra.Co
 	if action != recovery.List {
 		flags.BoolVar(&request.All, "all", false, "every held insert that the other flags select")
 	}
+	if action == recovery.Replay {
+		flags.BoolVar(&request.SkipViews, "skip-views", false, "add nothing to the materialized views of the table, because they have the rows")
+	}
 	return command
 }
 

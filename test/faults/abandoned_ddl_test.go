@@ -67,15 +67,21 @@ func startWithLostGeneration(t *testing.T) (*fixture, *clustertest.Node) {
 	require.NoError(t, holder.Launch()) // It creates its identity.
 	holder.WaitForResult(t, "SELECT 1", "1")
 	holder.Kill()
-	for _, name := range []string{"catalog.log", "catalog.vote", "catalog.confirmed"} {
-		content, err := os.ReadFile(filepath.Join(oldCopy, name))
-		require.NoError(t, err)
-		for _, node := range f.Nodes {
-			require.NoError(t, os.WriteFile(filepath.Join(node.DataDirectory, name), content, 0o600))
-		}
-	}
+	f.replaceCatalogs(oldCopy)
 	f.startNodes(f.Nodes...)
 	return f, holder
+}
+
+// replaceCatalogs gives every stopped node the catalog of a copied data directory.
+func (f *fixture) replaceCatalogs(directory string) {
+	f.t.Helper()
+	for _, name := range []string{"catalog.log", "catalog.vote", "catalog.confirmed"} {
+		content, err := os.ReadFile(filepath.Join(directory, name))
+		require.NoError(f.t, err)
+		for _, node := range f.Nodes {
+			require.NoError(f.t, os.WriteFile(filepath.Join(node.DataDirectory, name), content, 0o600))
+		}
+	}
 }
 
 // These are the steps of "Recovering abandoned values" in docs/catalog.md.

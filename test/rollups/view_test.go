@@ -82,7 +82,7 @@ func TestViewCountsEachInsertOnce(t *testing.T) {
 		expectTotals(int(savedCount.Load()))
 	})
 
-	runAll(t, node, "TRUNCATE TABLE days", buildInsert(100001))
+	runAll(t, node, "INSERT INTO events VALUES ('2027-02-28', 1, 1)", "TRUNCATE TABLE days", buildInsert(100001))
 	expectTotals(1)
 
 	t.Run("a replica is down", func(t *testing.T) {
@@ -90,8 +90,9 @@ func TestViewCountsEachInsertOnce(t *testing.T) {
 		stopped.Kill()
 		_, err := node.Execute(t, client.Request{Query: "TRUNCATE TABLE events"})
 		require.Contains(t, fmt.Sprint(err), "was not executed", "needs every replica", stopped.Name)
-		runQuery(t, node, buildInsert(100002))
+		runAll(t, node, buildInsert(100002), "ALTER TABLE events DROP PARTITION '2027-02-28'")
 		expectTotals(2)
+		expectResult(t, node, "SELECT count() FROM events WHERE day = '2027-02-28'", "0")
 		require.NoError(t, stopped.Start(t.Context()))
 	})
 
@@ -127,6 +128,34 @@ func TestInterruptedArchiveCountsOnce(t *testing.T) {
 	expectResult(t, node, readTotals, formatTotals(2))
 }
 
+func TestRetryAfterDropIsRefused(t *testing.T) {
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	const withoutToken = "INSERT INTO events VALUES ('2027-03-01', 1, 1000)"
+	runAll(t, node, createEvents, createDays, buildInsert(0), "TRUNCATE TABLE events", createView)
+	runAll(t, node, buildInsert(0), buildInsert(1), withoutToken, "ALTER TABLE events DROP PARTITION '2027-03-01'")
+	expectErrors(t, node, map[string]string{buildInsert(1): "have counted them", withoutToken: "have counted them"})
+	runQuery(t, node, "TRUNCATE TABLE events")
+	expectErrors(t, node, map[string]string{buildInsert(0): "have counted them"})
+	expectResult(t, node, readTotals, "41 41")
+	runAll(t, node, "DROP VIEW days_view", buildInsert(0))
+	expectResult(t, node, "SELECT count() FROM events", "20")
+}
+
+func TestPopulateOmitsDetachedPartition(t *testing.T) {
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	runAll(t, node, createEvents, buildInsert(0), "ALTER TABLE events DETACH PARTITION '2027-03-01'",
+		"CREATE MATERIALIZED VIEW days ENGINE = SummingMergeTree ORDER BY (campaign, day) POPULATE AS "+selectDays, "ALTER TABLE events ATTACH PARTITION '2027-03-01'")
+	expectResult(t, node, "SELECT sum(events), (SELECT count() FROM events) FROM days", "10 20")
+}
+
+func TestFilterOfTargetFollowsArrayJoin(t *testing.T) {
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	runAll(t, node, "CREATE TABLE source (text String, tags Array(UInt8)) ORDER BY text",
+		"CREATE MATERIALIZED VIEW tags ENGINE = MergeTree ORDER BY text AS SELECT text, tag FROM source ARRAY JOIN tags AS tag",
+		"INSERT INTO source VALUES ('4', [1, 2]), ('5', [3]), ('no number', [])")
+	expectResult(t, node, "SELECT sum(tag) FROM tags WHERE toUInt32(text) = 4", "3")
+}
+
 func TestArchiveOfManyPartitions(t *testing.T) {
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
 	runAll(t, node, createEvents, "CREATE MATERIALIZED VIEW users ENGINE = MergeTree PARTITION BY user ORDER BY tuple() AS SELECT user FROM events",
@@ -152,7 +181,7 @@ func TestInexactStatementsAreRefused(t *testing.T) {
 		create + "toString(user) AS kind FROM events":                                        "could fail",
 		create + "campaign FROM days":                                                        "a chain",
 		"CREATE MATERIALIZED VIEW v TO events AS SELECT campaign FROM sums":                  "a chain",
-		"ALTER TABLE sums ADD COLUMN other UInt64 DEFAULT intDiv(1, campaign)":               "would break the materialized view",
+		"ALTER TABLE sums ADD COLUMN other String DEFAULT toString(intDiv(1, campaign))":     "would break the materialized view",
 		"ALTER TABLE events DROP COLUMN user":                                                "would break the materialized view",
 		"ALTER TABLE events ATTACH BACKUP 'b'":                                               "would count the rows again",
 		"INSERT INTO events VALUES ('2027-03-01', 1, 0)":                                     "materialized view default.fallible: division by zero",
@@ -199,10 +228,11 @@ func TestInexactStatementsAreRefused(t *testing.T) {
 	t.Run("results do not depend on blocks", func(t *testing.T) {
 		runQuery(t, node, "CREATE TABLE maxima (k UInt8, v SimpleAggregateFunction(max, UInt8)) ENGINE = AggregatingMergeTree ORDER BY k")
 		expectErrors(t, node, map[string]string{
-			create + "toUInt64(1) AS wide FROM events GROUP BY campaign":                "needs an aggregate for the summed column",
-			"ALTER TABLE sums ADD COLUMN other UInt64 DEFAULT 3":                        "needs an aggregate for the summed column",
-			"CREATE MATERIALIZED VIEW v TO maxima AS SELECT max(user) AS v FROM events": "could change the order",
-			"SELECT wide FROM sums FINAL PREWHERE wide > 2":                             "PREWHERE with FINAL",
+			create + "toUInt64(1) AS wide FROM events GROUP BY campaign":                         "needs an aggregate for the summed column",
+			"ALTER TABLE sums ADD COLUMN other UInt64 DEFAULT 3":                                 "once for each inserted row",
+			"ALTER TABLE maxima ADD COLUMN other SimpleAggregateFunction(sum, UInt64) DEFAULT 3": "once for each inserted row",
+			"CREATE MATERIALIZED VIEW v TO maxima AS SELECT max(user) AS v FROM events":          "could change the order",
+			"SELECT wide FROM sums FINAL PREWHERE wide > 2":                                      "PREWHERE with FINAL",
 		})
 	})
 

@@ -15,7 +15,7 @@ import (
 //     rows of the view into the target, under GetArchiveToken. Readers ignore that insert.
 //  3. The catalog raises ArchivedVersion to PendingVersion.
 //
-// The source loses no insert before it is archived. journal/materialized-views.md has the alternatives.
+// The source loses no insert before it is archived, and remembers the block IDs of those that it has lost. journal/materialized-views.md has the alternatives.
 type Rollup struct {
 	ViewUUID       string `json:"view_uuid"`
 	ViewName       string `json:"view_name"`
@@ -30,6 +30,8 @@ type Rollup struct {
 	FirstVersion    uint64 `json:"first_version,omitempty"`
 	ArchivedVersion uint64 `json:"archived_version,omitempty"`
 	PendingVersion  uint64 `json:"pending_version,omitempty"` // 0 between archives.
+	// MayBeFinished says that a forced generation can have given up the end of the pending archive, and a drop after it.
+	MayBeFinished bool `json:"may_be_finished,omitempty"`
 }
 
 // InsertRange selects inserts by their table versions.
@@ -57,9 +59,9 @@ func (r Rollup) GetPendingRange() InsertRange {
 // MaximumArchiveSlices bounds the inserts into which a shard divides one archive, because an insert has a limited number of partitions.
 const MaximumArchiveSlices = 17
 
-// GetArchiveToken returns the deduplication token of one insert of the next archive. Tables store its hash, so it must never change.
+// GetArchiveToken returns the deduplication token of one insert of the pending archive. Tables store its hash, so it must never change.
 func (r Rollup) GetArchiveToken(shard, slice int) string {
-	return fmt.Sprintf("archive/%s/%d/%d/%d", r.ViewUUID, r.ArchivedVersion, shard, slice)
+	return fmt.Sprintf("archive/%s/%d/%d/%d", r.ViewUUID, r.PendingVersion, shard, slice)
 }
 
 // Seal refuses the inserts into some partitions of a source from Version, so that a drop can follow their archive.
@@ -82,6 +84,17 @@ func (t *Table) IsRollupTarget() bool { return len(t.Rollups) > 0 && t.Rollups[0
 // IsArchived reports whether every view of the source t has stored its rows for the inserts at version.
 func (t *Table) IsArchived(version uint64) bool {
 	return !slices.ContainsFunc(t.Rollups, func(r Rollup) bool { return r.SourceUUID == t.UUID && version >= r.ArchivedVersion })
+}
+
+// IsAbandonedArchive reports whether an insert at version into the target t can be an archive that the catalog has given up. The
+// views derive its rows again, as far as their sources still have them.
+func (t *Table) IsAbandonedArchive(version uint64) bool {
+	return slices.ContainsFunc(t.AbandonedVersions, func(r InsertRange) bool { return r.Contains(version, 0) })
+}
+
+// MayBeArchive reports whether an insert at version into t can be an archive that is not pending.
+func (t *Table) MayBeArchive(version uint64) bool {
+	return t.IsRollupTarget() && version < t.RollupVersion || t.IsAbandonedArchive(version)
 }
 
 // GetPendingVersion returns the version of the source t at which the pending archive began, or 0.

@@ -84,6 +84,8 @@ type Table struct {
 	Rollups       []Rollup `json:"rollups,omitempty"`
 	RollupVersion uint64   `json:"rollup_version,omitempty"`
 	Seal          *Seal    `json:"seal,omitempty"`
+	// AbandonedVersions holds the versions of a target that forced generations have skipped. See IsAbandonedArchive.
+	AbandonedVersions []InsertRange `json:"abandoned_versions,omitempty"`
 
 	// SkippedColumnIDs holds the ranges that forced generations have skipped. Only abandoned DDL has used them.
 	SkippedColumnIDs []ColumnIDRange `json:"skipped_column_ids,omitempty"`

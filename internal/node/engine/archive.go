@@ -17,12 +17,12 @@ import (
 
 // This file drives the archives that schema.Rollup describes. Any node can run or repeat any step.
 
-// maximumArchiveAttempts bounds the archives of one statement and one source. Another statement or a replay can void one.
+// maximumArchiveAttempts bounds the archives of one statement and one source. Another statement can void one.
 const maximumArchiveAttempts = 5
 
 // executeWithArchives runs a statement of the catalog, after the archives that it needs.
 func (e *Engine) executeWithArchives(ctx context.Context, statement sql.Statement, database string) error {
-	wrapped, attemptCounts := &ddl.AfterArchives{Statement: statement, Versions: map[string]uint64{}}, map[string]int{}
+	wrapped, attemptCounts := &ddl.AfterArchives{Statement: statement, Versions: map[string]uint64{}, CheckedSeals: map[string]uint64{}}, map[string]int{}
 	for {
 		err := e.config.Catalog.Execute(ctx, wrapped, database)
 		needed, isNeeded := errors.AsType[*ddl.ArchiveNeededError](err)
@@ -36,7 +36,11 @@ func (e *Engine) executeWithArchives(ctx context.Context, statement sql.Statemen
 		if _, hasRun := wrapped.Versions[source.UUID]; !hasRun {
 			wrapped.Versions[source.UUID] = source.Version
 		}
-		if archiveError := e.archiveViews(ctx, source.UUID, needed.SealedPartitionIDs); archiveError != nil {
+		var archiveError error
+		if wrapped.CheckedSeals[source.UUID], archiveError = e.sealArchivedPartitions(ctx, needed); archiveError == nil && wrapped.CheckedSeals[source.UUID] == 0 {
+			archiveError = e.archiveViews(ctx, source.UUID, needed.SealedPartitionIDs)
+		}
+		if archiveError != nil {
 			e.releaseSeal(ctx, needed)
 			if errcode.Get(archiveError).HTTPStatus() == http.StatusBadRequest {
 				return fmt.Errorf("the statement was not executed: %s: %w", needed.Error(), archiveError)
@@ -44,6 +48,31 @@ func (e *Engine) executeWithArchives(ctx context.Context, statement sql.Statemen
 			return errcode.New(errcode.TableIsReadOnly, "the statement was not executed: %v, which needs every replica: %v", err, archiveError)
 		}
 	}
+}
+
+// sealArchivedPartitions returns the version of a new seal if its partitions have only archived inserts, and otherwise 0. Unlike
+// an archive, that needs only a quorum of each shard.
+func (e *Engine) sealArchivedPartitions(ctx context.Context, needed *ddl.ArchiveNeededError) (uint64, error) {
+	source, partitionIDs := needed.Source, needed.SealedPartitionIDs
+	if partitionIDs == nil {
+		return 0, nil
+	}
+	// Without this first check, a statement that needs an archive would refuse inserts while it waits for a replica.
+	if hasInserts, err := e.hasUnarchivedInserts(ctx, source, partitionIDs); err != nil || hasInserts {
+		return 0, err
+	}
+	err := e.config.Catalog.Execute(ctx, &ddl.ArchiveStep{SourceUUID: source.UUID, Action: ddl.AddSeal, SealedPartitionIDs: partitionIDs}, "")
+	if err == nil {
+		source, err = e.findDefinition(source.UUID)
+	}
+	if err != nil || source.Seal == nil {
+		return 0, err
+	}
+	if hasInserts, err := e.hasUnarchivedInserts(ctx, source, source.Seal.PartitionIDs); err != nil || hasInserts {
+		e.releaseSeal(ctx, needed)
+		return 0, err
+	}
+	return source.Seal.Version, nil
 }
 
 // releaseSeal admits inserts again after a statement has failed. If that fails too, RunArchives does it later.
@@ -89,13 +118,7 @@ func (e *Engine) finishArchive(ctx context.Context, sourceUUID string) error {
 	}
 	version := source.GetPendingVersion()
 	request := maintenanceRequest{Action: prepareArchiveAction, TableUUID: sourceUUID, TableVersion: version}
-	err = e.maintainReplicas(ctx, e.listNodes(source, true), request)
-	if errcode.Is(err, errcode.MetadataMismatch) && source.Seal != nil {
-		if err = e.removeSeal(ctx, source); err == nil {
-			err = e.maintainReplicas(ctx, e.listNodes(source, true), request)
-		}
-	}
-	if err != nil {
+	if err := e.maintainReplicas(ctx, e.listNodes(source, true), request); err != nil {
 		return err
 	}
 	request.Action = writeArchiveAction

@@ -25,29 +25,28 @@ const (
 	writeArchiveAction   = "WRITE ARCHIVE"
 )
 
-// findNewInsertsMethod reports whether a shard has an insert from TableVersion on.
+// findNewInsertsMethod reports whether a shard that has logged TableVersion has an insert from FirstVersion on in PartitionIDs.
 var findNewInsertsMethod = peer.NewMethod[maintenanceRequest, bool]("engine.findNewInserts")
 
 func (e *Engine) handleFindNewInserts(ctx context.Context, request *maintenanceRequest) (*bool, error) {
-	isFound, err := e.findInsert(ctx, request.TableUUID, request.TableVersion, func(string, part.Insert) bool { return true })
+	isFound, err := e.findInsert(ctx, *request, func(part.Insert) bool { return true })
 	return &isFound, err
 }
 
-// findInsert reports whether an insert of this node's shard with at least minimumVersion matches.
-func (e *Engine) findInsert(ctx context.Context, tableUUID string, minimumVersion uint64, matches func(partitionID string, insert part.Insert) bool) (bool, error) {
-	snapshot, err := e.config.Host.OpenSnapshot(ctx, tableUUID, part.ReadOptions{WaitForLeader: true, MinimumVersion: minimumVersion})
+// findInsert reports whether one of the inserts that request selects in this node's shard matches.
+func (e *Engine) findInsert(ctx context.Context, request maintenanceRequest, matches func(part.Insert) bool) (bool, error) {
+	snapshot, err := e.config.Host.OpenSnapshot(ctx, request.TableUUID, part.ReadOptions{WaitForLeader: true, MinimumVersion: request.TableVersion})
 	if err != nil {
 		return false, err
 	}
 	defer snapshot.Release()
+	selected := schema.Seal{PartitionIDs: request.PartitionIDs}
 	for _, partition := range snapshot.Partitions {
-		if partition.GetLatestVersion() < minimumVersion {
+		if !selected.Contains(partition.ID) || partition.GetLatestVersion() < request.FirstVersion {
 			continue
 		}
 		for _, file := range slices.Backward(partition.Files) {
-			flags, err := file.MapInserts(func(insert part.Insert) bool {
-				return insert.TableVersion >= minimumVersion && matches(partition.ID, insert)
-			})
+			flags, err := file.MapInserts(func(insert part.Insert) bool { return insert.TableVersion >= request.FirstVersion && matches(insert) })
 			if err != nil || slices.Contains(flags, true) {
 				return err == nil, err
 			}
@@ -69,25 +68,16 @@ func (e *Engine) waitForArchiveState(ctx context.Context, request *maintenanceRe
 	return state, table.Definition, nil
 }
 
-// prepareArchive returns once this replica holds every insert of the pending archive. It fails with MetadataMismatch if a replay, which
-// ignores seals, has added an insert that a drop would remove before its archive.
+// prepareArchive returns once this replica holds every insert of the pending archive.
 func (e *Engine) prepareArchive(ctx context.Context, request *maintenanceRequest) error {
-	_, source, err := e.waitForArchiveState(ctx, request)
-	if err != nil {
+	if _, _, err := e.waitForArchiveState(ctx, request); err != nil {
 		return err
 	}
 	// The snapshot shows that the shard has logged the version, so the sync covers all earlier inserts.
-	if _, err := e.findInsert(ctx, source.UUID, request.TableVersion, func(string, part.Insert) bool { return true }); err != nil {
+	if _, err := e.findInsert(ctx, maintenanceRequest{TableUUID: request.TableUUID, TableVersion: request.TableVersion}, nil); err != nil {
 		return err
 	}
-	if err := e.config.Host.Sync(ctx, source.UUID); err != nil || source.Seal == nil {
-		return err
-	}
-	isFound, err := e.findInsert(ctx, source.UUID, source.Seal.Version, func(partitionID string, _ part.Insert) bool { return source.Seal.Contains(partitionID) })
-	if isFound {
-		return errcode.New(errcode.MetadataMismatch, "salvage has added rows to a sealed partition")
-	}
-	return err
+	return e.config.Host.Sync(ctx, request.TableUUID)
 }
 
 // writeArchive stores the rows of the pending archive for this node's shard.
@@ -123,7 +113,8 @@ func (e *Engine) writeArchiveSlice(ctx context.Context, target *schema.Table, re
 	}
 	// An earlier attempt can have saved the same rows with other bytes, such as sums of floats in another order.
 	blockID := identity.MakeTokenID(token)
-	if isSaved, _ := e.findInsert(ctx, target.UUID, 0, func(_ string, insert part.Insert) bool { return insert.BlockID == blockID }); isSaved {
+	allInserts := maintenanceRequest{TableUUID: target.UUID, PartitionIDs: []string{""}}
+	if isSaved, _ := e.findInsert(ctx, allInserts, func(insert part.Insert) bool { return insert.BlockID == blockID }); isSaved {
 		return nil
 	}
 	return err

@@ -94,7 +94,7 @@ func (e *Engine) runDueArchive(ctx context.Context, source *schema.Table, clock 
 		return err
 	case isFirstNode && now.Sub(clock.archiveTime) > archiveInterval:
 		clock.archiveTime = now
-		if hasInserts, err := e.hasUnarchivedInserts(ctx, source); err != nil || !hasInserts {
+		if hasInserts, err := e.hasUnarchivedInserts(ctx, source, []string{""}); err != nil || !hasInserts {
 			return err
 		}
 		return e.archiveViews(ctx, source.UUID, nil)
@@ -102,10 +102,11 @@ func (e *Engine) runDueArchive(ctx context.Context, source *schema.Table, clock 
 	return nil
 }
 
-func (e *Engine) hasUnarchivedInserts(ctx context.Context, source *schema.Table) (bool, error) {
-	request := maintenanceRequest{Action: "ARCHIVE", TableUUID: source.UUID, TableVersion: source.Version}
+// hasUnarchivedInserts reports whether a view derives rows from the given partitions, once each shard has logged the version of source.
+func (e *Engine) hasUnarchivedInserts(ctx context.Context, source *schema.Table, partitionIDs []string) (bool, error) {
+	request := maintenanceRequest{Action: "ARCHIVE", TableUUID: source.UUID, TableVersion: source.Version, FirstVersion: source.Version, PartitionIDs: partitionIDs}
 	for _, rollup := range source.Rollups {
-		request.TableVersion = min(request.TableVersion, rollup.ArchivedVersion)
+		request.FirstVersion = min(request.FirstVersion, rollup.ArchivedVersion)
 	}
 	var hasInserts atomic.Bool
 	err := runForEach(listGroups(source), tableShard.String, func(group tableShard) error {

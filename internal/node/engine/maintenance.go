@@ -21,6 +21,9 @@ type maintenanceRequest struct {
 	TableUUID      string
 	NowSeconds     int64  // The Unix time at which an OPTIMIZE began.
 	ProjectionName string `cbor:",omitempty"`
+	// FirstVersion and PartitionIDs select the inserts of findNewInsertsMethod. The empty ID stands for all.
+	FirstVersion uint64   `cbor:",omitempty"`
+	PartitionIDs []string `cbor:",omitempty"`
 	// The other fields are those of a recovery.BackupRequest.
 	TableVersion       uint64
 	PartitionID        string

@@ -9,10 +9,13 @@ import (
 
 // IsObsolete reports whether every row of the given records has been dropped, so that the index can delete them.
 // The records of voided rows stay, because they identify a staged file that has those rows. So do those within their own
-// window, or expiredWindow.
+// window, expiredWindow or manifest.CountedWindow.
 func IsObsolete(state *manifest.Manifest, writes []manifest.BlockWrite) bool {
 	for _, write := range writes {
 		if window := write.GetWindow(); window != (manifest.Window{}) && window.Includes(write.Clock, state.InsertClock) || state.ListExpiredPartitions(write, state.InsertClock) != nil {
+			return false
+		}
+		if state.ListCountedPartitions(write) != nil && manifest.CountedWindow.Includes(write.Clock, state.InsertClock) {
 			return false
 		}
 		for _, partition := range write.Partitions {

@@ -43,7 +43,24 @@ func DecideAt(state *manifest.Manifest, nowSeconds uint64, block manifest.Block,
 		}
 	}
 	verdict.ExpiredPartitions, verdict.HasMovedExpiredRows = findExpiredRows(state, now, block, match.Attempts, saved)
+	verdict.CountedPartitions, verdict.MayBeCounted = findCountedRows(state, block, match.Attempts, saved)
 	return verdict, existing
+}
+
+// findCountedRows returns the sorted partitions, other than saved, whose rows of block the views keep. See manifest.Verdict for mayBeCounted.
+func findCountedRows(state *manifest.Manifest, block manifest.Block, attempts []manifest.BlockWrite, saved []string) (partitions []string, mayBeCounted bool) {
+	isReplayWithoutToken := block.HasContentID() && block.Window == manifest.Window{}
+	for _, write := range attempts {
+		switch absent := slices.DeleteFunc(state.ListCountedPartitions(write), func(id string) bool { return slices.Contains(saved, id) }); {
+		case len(absent) == 0 || !write.HasContentOf(block.BlockIdentity):
+		case block.HasMovedFrom(write.BlockIdentity) || isReplayWithoutToken && !block.Keys.HasOriginOf(write.Keys):
+			mayBeCounted = true
+		default:
+			partitions = append(partitions, absent...)
+		}
+	}
+	slices.Sort(partitions)
+	return slices.Compact(partitions), mayBeCounted
 }
 
 // matchUniqueID selects the records of a block whose ID belongs to one insert.

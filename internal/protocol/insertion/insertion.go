@@ -24,6 +24,8 @@ type Selection struct {
 	DetachedPartition   string
 	ExpiredPartitions   []string
 	HasMovedExpiredRows bool
+	CountedPartitions   []string
+	MayBeCounted        bool
 	IsFenceInWindow     bool
 	SalvageLookupTicket manifest.Ticket
 	// MayBeWritten says that the outcome of an earlier commit with the block is unknown.
@@ -105,6 +107,7 @@ func (i *Insertion) Select(grant replication.Reply) (selections []Selection) {
 				DetachedPartition: verdict.DetachedPartition, ExpiredPartitions: verdict.ExpiredPartitions, IsFenceInWindow: grant.IsFenceInWindow,
 				MayBeWritten: i.mayBeWritten[offset], OriginID: verdict.OriginID, ClockSeconds: grant.ClockSeconds, ReservedIndex: grant.ReservedIndex,
 				HasMovedExpiredRows: verdict.HasMovedExpiredRows, SalvageLookupTicket: grant.SalvageLookupTicket,
+				CountedPartitions: verdict.CountedPartitions, MayBeCounted: verdict.MayBeCounted,
 			})
 		}
 	}

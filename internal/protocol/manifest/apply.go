@@ -29,6 +29,9 @@ func (m *Manifest) applyContent(entry *Entry) (changedPartitions []string) {
 		if entry.EpochStart.IsForced {
 			m.ForcedIn = entry.Position.Epoch
 		}
+		if entry.EpochStart.LacksRecords && !entry.EpochStart.HasIndex {
+			m.recordViewDoubt()
+		}
 		return nil
 	case entry.Insert != nil:
 		return m.applyInsert(entry)
@@ -101,6 +104,7 @@ func (m *Manifest) applyDrop(ranges []Range, isExpired bool) (changed []string) 
 
 // applyVoid replaces each range by its survivors, and by tombstones for the block numbers between them.
 func (m *Manifest) applyVoid(voids []Void) (changed []string) {
+	m.recordViewDoubt()
 	if m.VoidedAt = m.Index(); m.NeedsInspection() {
 		m.Consumed, m.EndTags = nil, nil // They are read again from the remaining files.
 	}

@@ -230,11 +230,16 @@ type Verdict struct {
 	// HasMovedExpiredRows says that the block can have the rows of ExpiredPartitions in other partitions.
 	HasMovedExpiredRows bool         `cbor:"10,keyasint,omitempty"`
 	Range               RangeRefusal `cbor:"11,keyasint,omitzero"`
+	// CountedPartitions are those absent partitions whose rows the views of the table keep, sorted. MayBeCounted says that the
+	// views keep removed rows of which nothing tells whether, or in which partitions, the block has them.
+	CountedPartitions []string `cbor:"100,keyasint,omitempty"`
+	MayBeCounted      bool     `cbor:"101,keyasint,omitempty"`
 }
 
 // Equal reports whether both verdicts ask for the same writes.
 func (v Verdict) Equal(other Verdict) bool {
 	return v.Kind == other.Kind && v.Generation == other.Generation && v.OriginID == other.OriginID && v.DetachedPartition == other.DetachedPartition &&
 		slices.Equal(v.SavedPartitions, other.SavedPartitions) && slices.Equal(v.ExpiredPartitions, other.ExpiredPartitions) &&
-		v.HasMovedExpiredRows == other.HasMovedExpiredRows && v.Range == other.Range
+		v.HasMovedExpiredRows == other.HasMovedExpiredRows && v.Range == other.Range &&
+		slices.Equal(v.CountedPartitions, other.CountedPartitions) && v.MayBeCounted == other.MayBeCounted
 }

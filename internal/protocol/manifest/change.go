@@ -47,6 +47,7 @@ type Change struct {
 	Consumed []schema.StreamRange `cbor:"20,keyasint,omitempty"`
 	// StreamPause, if not zero, replaces Summary.StreamPause.
 	StreamPause StreamPause `cbor:"21,keyasint,omitzero"`
+	Views       Views       `cbor:"100,keyasint,omitzero"`
 }
 
 // maxChangeOperations keeps a Change within one registry transaction.
@@ -68,7 +69,7 @@ func (m *Manifest) PlanChange(table *Table, isConfirmed bool) *Change {
 	if m.NeedsConfirmation(table) && !isConfirmed || !m.IsUncertain && table.Version <= m.Version {
 		return nil
 	}
-	change := &Change{PreviousVersion: m.Version, Version: m.Version, Operations: table.ListOperationsAfter(m.Version)}
+	change := &Change{PreviousVersion: m.Version, Version: m.Version, Operations: table.ListOperationsAfter(m.Version), Views: table.Views}
 	// Rows that were saved in a generation from which table does not descend can be newer than any of its drops.
 	if m.NeedsInspection() || m.HasForeignGeneration(table) {
 		change.Operations = slices.DeleteFunc(slices.Clone(change.Operations), func(o PartitionOperation) bool { return o.AffectsRows(o.Partition) })
@@ -94,6 +95,7 @@ func (m *Manifest) applyChange(change *Change) (changed []string) {
 		return nil
 	}
 	m.applyStreamChange(change)
+	m.applyViewChange(change)
 	m.Version, m.FenceVersion = change.Version, max(m.FenceVersion, change.FenceVersion)
 	m.IsUncertain = m.IsUncertain && !change.IsConfirmed
 	if change.Definition != nil {

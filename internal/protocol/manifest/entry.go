@@ -56,6 +56,8 @@ type EpochStart struct {
 	// LacksRecords says that the leader has to read block IDs from part files, which have none of dropped rows, or that
 	// a forced restore can have lost committed entries.
 	LacksRecords bool `cbor:"60,keyasint,omitempty"`
+	// HasIndex excludes the first cause of LacksRecords. Only the source of a view sets it.
+	HasIndex bool `cbor:"100,keyasint,omitempty"`
 }
 
 // Disks holds the ID of the disk with which each replica was last admitted, or 0.

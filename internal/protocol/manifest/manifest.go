@@ -129,6 +129,8 @@ type Summary struct {
 	StreamPause StreamPause     `cbor:"70,keyasint,omitzero"` // The last one, which RESUME STREAMS can have ended.
 	// HasAdoptedBatches says that a history from part files has found offsets in them. See UnadoptedRanges.
 	HasAdoptedBatches bool `cbor:"71,keyasint,omitempty"`
+
+	Views ViewHistory `cbor:"100,keyasint,omitzero"`
 }
 
 // New returns the manifest of an empty log.

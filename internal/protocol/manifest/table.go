@@ -36,6 +36,7 @@ type Table struct {
 	// Shard is the number of this group's shard, by which it finds its segments in Streams.
 	Shard   int
 	Streams schema.StreamCatalog
+	Views   Views
 }
 
 // GetGenerationID returns the last of GenerationIDs, or 0.

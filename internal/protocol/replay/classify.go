@@ -45,7 +45,7 @@ type Share struct {
 // Candidate is one client insert in salvaged files.
 type Candidate struct {
 	Block  manifest.Block
-	Shares []Share // One for each partition. None is in a file for which History.IsDropped holds.
+	Shares []Share // One for each partition. None is in a file for which History.IsObsolete holds.
 	// Verdict is the group's for Block, at the version of History.Table.
 	Verdict manifest.Verdict
 	// HasOtherAttempt says that Block has no token, and that the rows which Verdict has found are from another attempt.
@@ -65,7 +65,10 @@ func (b *Batch) GetCandidate(index int, verdict manifest.Verdict) Candidate {
 
 // GetSelectedCandidate is GetCandidate with the verdict of a reservation.
 func (b *Batch) GetSelectedCandidate(selection insertion.Selection) Candidate {
-	verdict := manifest.Verdict{Kind: manifest.NewBlock, SavedPartitions: selection.SavedPartitions, ExpiredPartitions: selection.ExpiredPartitions}
+	verdict := manifest.Verdict{
+		Kind: manifest.NewBlock, SavedPartitions: selection.SavedPartitions, ExpiredPartitions: selection.ExpiredPartitions,
+		CountedPartitions: selection.CountedPartitions, MayBeCounted: selection.MayBeCounted,
+	}
 	if len(selection.SavedPartitions) > 0 {
 		verdict.Kind = manifest.PartialBlock
 	}
@@ -89,6 +92,11 @@ type History struct {
 	MayHaveUnlinkedRetry bool
 	// WasDiscarded, if not nil, reports whether an operator has discarded a copy of a share.
 	WasDiscarded func(Share) bool
+	// Views and ClockSeconds are from SetViews.
+	Views        manifest.ViewHistory
+	ClockSeconds uint64
+	// MayBeArchive, if not nil, is that method of the schema.Table.
+	MayBeArchive func(tableVersion uint64) bool
 }
 
 // IsDropped reports whether DDL has certainly dropped the rows of file.
@@ -117,7 +125,7 @@ type Decision struct {
 // ClassifyInsert writes an insert only with proof that it was logged, is whole, and cannot have been removed since.
 // An operator's approval replaces that proof, but never doubles a block ID or exposes detached rows.
 func ClassifyInsert(candidate Candidate, history History) Decision {
-	absent := candidate.ListAbsentShares()
+	absent := slices.DeleteFunc(candidate.ListAbsentShares(), func(share Share) bool { return history.isSettled(share, candidate.Verdict) })
 	isDetached := func(share Share) bool {
 		return history.Table.GetVisibility(share.File.Partition, share.File.GetVersion()) == manifest.Detached
 	}
@@ -126,6 +134,8 @@ func ClassifyInsert(candidate Candidate, history History) Decision {
 		return isDetached(share) && share.File.Partition != candidate.Verdict.DetachedPartition
 	}
 	switch kind := candidate.Verdict.Kind; {
+	case !slices.ContainsFunc(candidate.Shares, func(share Share) bool { return !history.isSettled(share, candidate.Verdict) }):
+		return Decision{Hold, Dropped}
 	case kind == manifest.RefusedRange:
 		return Decision{Hold, GetRangeReason(candidate.Verdict.Range)}
 	case kind == manifest.ConflictBlock || kind == manifest.MovedBlock || kind == manifest.AmbiguousBlock:
@@ -142,7 +152,10 @@ func ClassifyInsert(candidate Candidate, history History) Decision {
 		return Decision{Action: Write}
 	}
 	var reason, earlierReason Reason
-	for _, share := range absent {
+	for _, share := range absent { // Any other reason would hide from the operator that a replay can double rows of a view.
+		if history.findViewDoubt(share, candidate.Verdict) == Counted {
+			return Decision{Hold, Counted}
+		}
 		reason, earlierReason = cmp.Or(reason, history.findDoubt(share, candidate.Verdict)), cmp.Or(earlierReason, share.File.HoldReason)
 	}
 	if !history.isWhole(candidate) {
@@ -193,6 +206,10 @@ func (h History) findDoubt(share Share, verdict manifest.Verdict) Reason {
 	switch doubt := h.Table.FindDoubt(file.Partition, version); {
 	case h.WasDiscarded != nil && h.WasDiscarded(share):
 		return Reappeared
+	case h.MayBeArchive != nil && h.MayBeArchive(share.GetOriginalVersion()):
+		return Archive
+	case h.findViewDoubt(share, verdict) != "":
+		return Uncounted
 	case doubt == manifest.MayHaveExpired:
 		return Expired
 	case doubt != manifest.NoDoubt:

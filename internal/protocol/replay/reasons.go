@@ -25,6 +25,9 @@ const (
 	Unmatched  Reason = "unmatched"
 	Expired    Reason = "expired"
 	Undated    Reason = "undated"
+	Counted    Reason = "counted"
+	Uncounted  Reason = "uncounted"
+	Archive    Reason = "archive"
 	Reappeared Reason = "reappeared"
 	Equal      Reason = "equal"
 	Conflict   Reason = "conflict"
@@ -43,6 +46,9 @@ var holdDescriptions = map[Reason]string{
 	Unmatched:  "it has no token and precedes the drop of a default such as now(), so the table can have its retry under another ID",
 	Expired:    "its rows can have expired under an earlier TTL",
 	Undated:    "the catalog cannot tell whether its rows were dropped",
+	Counted:    "the materialized views of its table can have its rows already; if they have, replay it with --skip-views",
+	Uncounted:  "its rows were dropped from the table, but its materialized views lack them; a replay returns them to both",
+	Archive:    "it can be an archive of a materialized view, which can have counted the same inserts again since; compare the table with the source of the view",
 	Reappeared: "an operator has discarded another copy of it",
 	Equal:      "the table has an insert with the same values, which can be its retry; if there were two, send one again with a new token",
 	Conflict:   "the table has its token with other values, or only a part of it in other partitions; send the absent rows with a new token",

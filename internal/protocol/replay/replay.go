@@ -28,7 +28,13 @@ type Insert struct {
 	TableVersion uint64
 	AttemptID    uint64
 	ClockSeconds uint32 // 0 if the record has no clock.
+	// SourceVersion and IsCounted are those of part.Insert.
+	SourceVersion uint64
+	IsCounted     bool
 }
+
+// GetOriginalVersion returns the table version of the insert before any replay.
+func (i Insert) GetOriginalVersion() uint64 { return cmp.Or(i.SourceVersion, i.TableVersion) }
 
 // File is a part file. Its inserts were merged while they were visible, so DDL has treated them all alike.
 type File struct {
@@ -168,7 +174,11 @@ type Part struct {
 	unwritten    map[manifest.Block]*File
 	isRenumbered bool
 	generations  map[uint64]uint32 // Those that the leader has chosen, by origin ID.
+	isCounted    map[manifest.Block]bool
 }
+
+// IsCounted reports whether the views of the table have the rows of block in the part already.
+func (p *Part) IsCounted(block manifest.Block) bool { return p.isCounted[block] }
 
 // GetGeneration returns the generation that an insert record of a source has in the part.
 func (p *Part) GetGeneration(generation uint32, attemptID, originID uint64) uint32 {
@@ -192,11 +202,13 @@ func (b *Batch) PlanParts(selections []insertion.Selection) (parts []*Part) {
 			if partitions[file.Partition] == nil {
 				partitions[file.Partition] = &Part{
 					Partition: file.Partition, unwritten: map[manifest.Block]*File{}, isRenumbered: b.IsRenumbered, generations: map[uint64]uint32{},
+					isCounted: map[manifest.Block]bool{},
 				}
 			}
 			part := partitions[file.Partition]
 			part.Blocks, part.unwritten[b.Blocks[selection.Block]] = append(part.Blocks, selection.Block), file
 			part.generations[selection.OriginID] = selection.Generation
+			part.isCounted[b.Blocks[selection.Block]] = slices.Contains(selection.CountedPartitions, file.Partition)
 			if !slices.Contains(part.Sources, file) {
 				part.Sources = append(part.Sources, file)
 			}

@@ -75,7 +75,9 @@ func (g *Group) writeAdoption(adopted *adoption) {
 		Progress:   g.getInheritedProgress(adopted),
 		EpochStart: new(adopted.decision.Start),
 	}
-	start.EpochStart.LacksRecords = adopted.snapshot != nil || !g.state.Unindexed.isEmpty() || start.EpochStart.IsForced && start.EpochStart.IsUncertain
+	hasIndex := adopted.snapshot == nil && g.state.Unindexed.isEmpty()
+	start.EpochStart.HasIndex = hasIndex && start.EpochStart.IsForced && g.manifest.Views.StartIndex != 0
+	start.EpochStart.LacksRecords = !hasIndex || start.EpochStart.IsForced && start.EpochStart.IsUncertain
 	start.AssignPosition(previous, c.epoch)
 	adopted.entries = append(slices.Clip(adopted.entries), start)
 	for unpublished = append(slices.Clip(unpublished), start); len(unpublished) > 0; {

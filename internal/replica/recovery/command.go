@@ -63,7 +63,7 @@ func (c Command) Run(ctx context.Context) (result CommandResult, err error) {
 			if firstIDs == nil {
 				continue
 			}
-			if err := c.askReplica(ctx, nodeName, Replay, firstIDs).err; err != nil {
+			if err := c.askReplica(ctx, nodeName, c.Action, firstIDs).err; err != nil {
 				return result, err
 			}
 		}

@@ -114,7 +114,7 @@ func (p *salvagePass) openHeldFiles(ctx context.Context) (*heldSet, error) {
 			file.HoldReason, held.unusableFiles = replay.Broken, append(held.unusableFiles, file)
 		case err != nil:
 			return nil, err
-		case p.history.IsDropped(file):
+		case p.history.IsObsolete(file):
 			if err := p.keepFile(file, replay.Dropped); err != nil {
 				return nil, err
 			}

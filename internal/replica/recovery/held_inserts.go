@@ -25,6 +25,8 @@ const (
 	List    Action = "list"
 	Replay  Action = "replay"
 	Discard Action = "discard"
+	// ReplayWithoutViews is Replay for inserts that the materialized views of the table have counted.
+	ReplayWithoutViews Action = "replay-without-views"
 )
 
 // HeldIDPattern matches a HeldInsert.ID.
@@ -82,8 +84,11 @@ func (g *Salvager) HandleHeld(ctx context.Context, request *HeldRequest, stream 
 	var err error
 	switch request.Action {
 	case List:
-	case Replay:
-		err = g.runPass(ctx, func(p *salvagePass) error { return p.replayHeldInserts(ctx, isSelected) })
+	case Replay, ReplayWithoutViews:
+		err = g.runPass(ctx, func(p *salvagePass) error {
+			p.skipsViews = request.Action == ReplayWithoutViews && p.table.IsRollupSource()
+			return p.replayHeldInserts(ctx, isSelected)
+		})
 	case Discard:
 		err = g.runPass(ctx, func(p *salvagePass) error { return p.discardHeldInserts(ctx, isSelected) })
 	default:

@@ -31,10 +31,11 @@ type replayer struct {
 	droppedFiles    map[*replay.File]bool // Those of a backup whose rows DDL has dropped.
 	unindexedFiles  map[*replay.File]bool // Those of a backup whose rows a forced restore can have lost.
 	allowsNewerRows bool                  // See BackupRequest.
+	skipsViews      bool                  // See ReplayWithoutViews.
 	handles         map[*replay.File]*part.File
 	role            reservation.Role
-	// isWithheld, if not nil, can leave out an insert that the group lacks.
-	isWithheld func(replay.Batch, shard.Selection) bool
+	// isWithheld, if not nil, can leave out an insert that the group lacks, or add to its SavedPartitions.
+	isWithheld func(replay.Batch, *shard.Selection) bool
 	// observeSaved, if not nil, gets each insert of a committed batch that has no conflict.
 	observeSaved func(replay.Candidate)
 	// observeRefusal gets each batch of a stream that the group has refused.
@@ -98,7 +99,7 @@ func (r *replayer) describeFile(ctx context.Context, handle *part.File) (*replay
 			}
 			return visit(replay.Insert{
 				Block: GetBlock(insert), RowCount: insert.RowCount, TableVersion: insert.TableVersion, AttemptID: insert.AttemptIDSum,
-				ClockSeconds: uint32(insert.ClockSeconds),
+				ClockSeconds: uint32(insert.ClockSeconds), SourceVersion: insert.SourceVersion, IsCounted: insert.IsCounted,
 			})
 		})
 	}}, err
@@ -167,7 +168,13 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 			tableVersion := selections[0].TableVersion
 			if r.isWithheld != nil {
-				selections = slices.DeleteFunc(slices.Clone(selections), func(selection shard.Selection) bool { return r.isWithheld(batch, selection) })
+				offered := selections
+				selections = nil
+				for _, selection := range offered {
+					if !r.isWithheld(batch, &selection) {
+						selections = append(selections, selection)
+					}
+				}
 			}
 			isMixed = r.group.findMixedBlocks(batch, selections)
 			plans := batch.PlanParts(slices.DeleteFunc(slices.Clone(selections), func(selection shard.Selection) bool { return isMixed[selection.Block] }))
@@ -245,6 +252,7 @@ func (r *replayer) buildPart(ctx context.Context, output vfs.File, plan *replay.
 	options.GetGeneration = func(insert part.Insert) uint32 {
 		return plan.GetGeneration(insert.Generation, insert.AttemptIDSum, insert.Keys.OriginID)
 	}
+	options.IsCounted = func(insert part.Insert) bool { return r.skipsViews || plan.IsCounted(GetBlock(insert)) }
 	options.KeepInsert = func(sourceIndex int, insert part.Insert) bool {
 		if insert.Keys.OriginID == 0 {
 			insert.Generation = options.GetGeneration(insert)

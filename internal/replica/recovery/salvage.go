@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/durable"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
@@ -95,6 +97,8 @@ func (g *Salvager) runPass(ctx context.Context, run func(*salvagePass) error) er
 			return false
 		}
 		p.replayer, p.history.CanKeyVary = g.createReplayer(), CanKeyVary(table, layout)
+		p.history.SetViews(g.Machine.Manifest())
+		p.history.MayBeArchive = table.MayBeArchive
 		p.history.HasDroppedVaryingDefault = len(table.Deduplication.EarlierColumns) > 0
 		p.history.MayHaveUnlinkedRetry = len(table.Deduplication.DroppedColumns) > 0 && g.FormatVersion.Get() < clusterformat.Version4
 		return true
@@ -102,6 +106,9 @@ func (g *Salvager) runPass(ctx context.Context, run func(*salvagePass) error) er
 		return fmt.Errorf("wait for the replica to apply the log of a leader: %w", err)
 	}
 	defer p.close()
+	if p.table.Seal != nil { // The drop that follows would remove rows that the views lack.
+		return errcode.New(errcode.TableIsReadOnly, "a partition of the table is being dropped or detached; retry later")
+	}
 	p.isVersionExact = true // The visibility of the files holds for this version only.
 	p.role, p.checkSelections = reservation.SalvageWrite, p.checkNotRetried
 	return run(p)
@@ -127,7 +134,7 @@ func (p *salvagePass) salvagePendingFiles(ctx context.Context) error {
 		case part.IsDamagedContent(err):
 			err = p.keepFile(file, replay.Broken)
 		case err != nil:
-		case p.history.IsDropped(file):
+		case p.history.IsObsolete(file):
 			err = p.keepFile(file, replay.Dropped)
 		case p.handles[file].CheckTable(p.table) != nil:
 			err = p.keepFile(file, replay.Schema)
@@ -148,8 +155,14 @@ func (p *salvagePass) salvagePendingFiles(ctx context.Context) error {
 			return err
 		}
 	}
-	reasons, err := p.offerFiles(ctx, files, false)
+	// Dropped rows that a view lacks must not hold back the other partitions of their inserts.
+	isVisible := func(file *replay.File) bool { return !p.history.IsDropped(file) }
+	reasons, err := p.offerFiles(ctx, slices.DeleteFunc(slices.Clone(files), p.history.IsDropped), false)
 	if err != nil {
+		return err
+	}
+	droppedReasons, err := p.offerFiles(ctx, slices.DeleteFunc(slices.Clone(files), isVisible), false)
+	if maps.Copy(reasons, droppedReasons); err != nil {
 		return err
 	}
 	hasEqualInsert, err := p.findOtherAttempts(ctx, slices.DeleteFunc(slices.Clone(files), func(file *replay.File) bool {
@@ -200,8 +213,10 @@ func (p *salvagePass) offerFiles(ctx context.Context, files []*replay.File, isAp
 		}
 		return decision.Action == replay.Hold
 	}
-	p.isWithheld = func(batch replay.Batch, selection shard.Selection) bool {
-		return holdFiles(batch.GetSelectedCandidate(selection))
+	p.isWithheld = func(batch replay.Batch, selection *shard.Selection) bool {
+		candidate := batch.GetSelectedCandidate(*selection)
+		selection.SavedPartitions = slices.Concat(selection.SavedPartitions, p.history.ListSettledPartitions(candidate))
+		return holdFiles(candidate)
 	}
 	p.observeSaved = func(candidate replay.Candidate) { holdFiles(candidate) }
 	p.observeRefusal = p.observeSaved

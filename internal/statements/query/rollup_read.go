@@ -21,18 +21,31 @@ func (r *fragmentRun) applyRollups(snapshot *part.Snapshot) (*part.Snapshot, err
 	if source.Inserts != nil {
 		return projection.SelectRange(snapshot, *source.Inserts), nil
 	}
-	if table.GetPendingVersion() == 0 {
+	if table.GetPendingVersion() == 0 && table.AbandonedVersions == nil {
 		return snapshot, nil
 	}
 	isPending := map[schema.BlockID]bool{}
 	for _, rollup := range table.Rollups {
+		if rollup.MayBeFinished {
+			return nil, errcode.New(errcode.TableIsReadOnly, "--abandon-ddl has interrupted an archive of the materialized view %s, "+
+				"which ends once every replica runs", rollup.ViewName)
+		}
 		for slice := range schema.MaximumArchiveSlices {
 			isPending[identity.MakeTokenID(rollup.GetArchiveToken(r.executor.node.Shard, slice))] = true
 		}
 	}
 	result := *snapshot
 	result.RestrictInserts(func(file *part.File) ([]bool, error) {
-		return file.MapInserts(func(insert part.Insert) bool { return !isPending[insert.BlockID] })
+		isAbandoned := false
+		flags, err := file.MapInserts(func(insert part.Insert) bool {
+			isAbandoned = isAbandoned || table.IsAbandonedArchive(insert.TableVersion)
+			return !isPending[insert.BlockID]
+		})
+		if summary, _ := file.Summary(); isAbandoned {
+			return nil, errcode.New(errcode.IncorrectData, "partition ID '%s' of %s has rows that were stored under DDL which --abandon-ddl has given up, "+
+				"so its materialized views can count inserts twice; drop that partition and compute it again, or drop the views", summary.PartitionID, table.Name)
+		}
+		return flags, err
 	})
 	return &result, nil
 }

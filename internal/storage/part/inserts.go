@@ -22,6 +22,7 @@ const (
 	digestSeedFlag
 	// streamFlag says that the fields of the digests hold offsets, an index into the footer's stream names, and a tag.
 	streamFlag
+	countedFlag
 )
 
 // measureInserts returns the size of the blocks that hold count inserts.
@@ -39,6 +40,9 @@ func appendInsert(buffer []byte, insert Insert, nameIndex int) []byte {
 	flags, lastField := column.ToByte(insert.HasAlias), insert.SourceVersion
 	if insert.HasAssignmentHash {
 		flags |= assignmentHashFlag
+	}
+	if insert.IsCounted {
+		flags |= countedFlag
 	}
 	if !insert.Stream.IsZero() {
 		flags |= streamFlag
@@ -76,6 +80,7 @@ func parseInsert(record *[insertBytes]byte, streamNames []string) (Insert, bool)
 		PartitionCount: binary.LittleEndian.Uint32(record[48:]), PartitionSetHash: binary.LittleEndian.Uint32(record[52:]),
 		Generation: binary.LittleEndian.Uint32(record[56:]), TableVersion: binary.LittleEndian.Uint64(record[60:]),
 		HasAlias: flags&aliasFlag != 0, HasAssignmentHash: flags&assignmentHashFlag != 0, ClockSeconds: binary.LittleEndian.Uint64(record[69:]),
+		IsCounted: flags&countedFlag != 0,
 	}
 	switch nameIndex := binary.LittleEndian.Uint64(record[93:]); {
 	case flags&streamFlag == 0:

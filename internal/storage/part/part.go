@@ -55,6 +55,8 @@ type Insert struct {
 	Keys         schema.InsertKeys
 	// SourceVersion is the lowest TableVersion that a replay has replaced, or 0.
 	SourceVersion uint64
+	// IsCounted says that the materialized views of the table had the rows before a replay wrote them again.
+	IsCounted bool
 	// ReservedIndex is the last applied index at the reservation. It is 0 before format version 4, and after a replay.
 	ReservedIndex uint64
 	// Stream has the offsets of a batch of a stream. Such a record has no digests in Keys.

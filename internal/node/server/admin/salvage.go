@@ -34,6 +34,8 @@ type SalvageRequest struct {
 	IDs    []string        `json:"ids,omitempty"`
 	// All is required for a replay or a discard without IDs.
 	All bool `json:"all,omitempty"`
+	// SkipViews makes a replay add nothing to the materialized views of the table.
+	SkipViews bool `json:"skip_views,omitempty"`
 }
 
 // SalvageInsert is a held insert of one group.
@@ -116,6 +118,9 @@ func (h *Handler) runSalvage(ctx context.Context, request SalvageRequest) (*Salv
 				return (request.Reason == "" || insert.Reason == request.Reason) && (request.Token == "" || insert.BlockID == hex.EncodeToString(tokenID[:])) &&
 					(len(request.IDs) == 0 || isRequested[insert.ID])
 			},
+		}
+		if request.SkipViews && request.Action == recovery.Replay {
+			command.Action = recovery.ReplayWithoutViews
 		}
 		for _, node := range h.config.Topology.GetReplicas(groups[index].shard) {
 			command.NodeNames = append(command.NodeNames, node.Name)

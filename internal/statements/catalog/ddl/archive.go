@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -17,6 +18,7 @@ type ArchiveAction string
 
 // The archive actions.
 const (
+	AddSeal       ArchiveAction = "seal"
 	BeginArchive  ArchiveAction = "begin"
 	FinishArchive ArchiveAction = "finish"
 	RemoveSeal    ArchiveAction = "unseal"
@@ -29,7 +31,7 @@ type ArchiveStep struct {
 	Action      ArchiveAction `json:"action"`
 	// Version is the pending one for FinishArchive, and that of the seal for RemoveSeal.
 	Version uint64 `json:"version,omitempty"`
-	// SealedPartitionIDs, if not nil, makes BeginArchive replace the seal.
+	// SealedPartitionIDs, if not nil, makes BeginArchive or AddSeal replace the seal.
 	SealedPartitionIDs []string `json:"sealed_partition_ids,omitempty"`
 }
 
@@ -38,6 +40,8 @@ type AfterArchives struct {
 	sql.Statement
 	// Versions has, by the UUID of a source, one of its versions from the time of the statement.
 	Versions map[string]uint64
+	// CheckedSeals has, by the UUID of a source, the version of a seal whose partitions have only archived inserts.
+	CheckedSeals map[string]uint64
 }
 
 // ArchiveNeededError refuses a statement that would lose or keep rows of views that are not archived.
@@ -61,7 +65,7 @@ func (p *planner) planArchiveStep(step *ArchiveStep) error {
 	}
 	isDue := map[ArchiveAction]bool{
 		BeginArchive: source.IsRollupSource() && source.GetPendingVersion() == 0, FinishArchive: source.GetPendingVersion() == step.Version,
-		RemoveSeal: source.Seal != nil && source.Seal.Version == step.Version,
+		AddSeal: source.IsRollupSource(), RemoveSeal: source.Seal != nil && source.Seal.Version == step.Version,
 	}
 	if isDue[step.Action] {
 		p.change.Archive = step
@@ -95,6 +99,7 @@ func (s *State) applyArchiveStep(step *ArchiveStep) {
 					rollup.PendingVersion = sourceVersion
 				case step.Action == FinishArchive && rollup.PendingVersion != 0:
 					rollup.ArchivedVersion, rollup.PendingVersion, definition.RollupVersion = rollup.PendingVersion, 0, definition.Version
+					rollup.MayBeFinished = false
 				}
 			}
 			if uuid == step.SourceUUID && step.SealedPartitionIDs != nil {
@@ -106,6 +111,29 @@ func (s *State) applyArchiveStep(step *ArchiveStep) {
 	}
 }
 
+// describeViews returns what the groups of table need to know of the views that read it.
+func describeViews(table *schema.Table) (views manifest.Views) {
+	for _, rollup := range table.Rollups {
+		if firstVersion := max(rollup.FirstVersion, 1); table.IsRollupSource() {
+			views.FirstVersion = min(cmp.Or(views.FirstVersion, firstVersion), firstVersion)
+			views.ArchiveVersion = max(views.ArchiveVersion, rollup.ArchivedVersion, rollup.PendingVersion)
+		}
+	}
+	return views
+}
+
+// abandonArchives records in a target that the DDL from firstSkippedVersion to before its version can have had steps of archives.
+func abandonArchives(table *schema.Table, firstSkippedVersion uint64) {
+	if !table.IsRollupTarget() {
+		return
+	}
+	table.AbandonedVersions = append(slices.Clip(table.AbandonedVersions), schema.InsertRange{Start: firstSkippedVersion, End: table.Version})
+	table.Rollups = slices.Clone(table.Rollups)
+	for index, rollup := range table.Rollups {
+		table.Rollups[index].MayBeFinished = rollup.PendingVersion != 0
+	}
+}
+
 // requireArchives returns an *ArchiveNeededError unless the views that the planned change affects have stored their rows.
 func (p *planner) requireArchives() error {
 	for _, uuid := range slices.Sorted(maps.Keys(p.change.Operations)) {
@@ -114,6 +142,11 @@ func (p *planner) requireArchives() error {
 		for _, operation := range p.change.Operations[uuid] {
 			if operation.Kind == manifest.DropPartition || operation.Kind == manifest.DetachPartition {
 				removedIDs = append(removedIDs, operation.Partition)
+			}
+			for _, rollup := range table.Rollups { // POPULATE covers only the rows that were attached.
+				if operation.Kind == manifest.AttachPartition && table.IsRollupSource() && rollup.ArchivedVersion == 0 {
+					p.flushedRollups = append(p.flushedRollups, rollup)
+				}
 			}
 		}
 		switch {
@@ -138,7 +171,8 @@ func (p *planner) requireArchives() error {
 func (p *planner) consumeSeal(source *schema.Table, partitionIDs []string) error {
 	version, hasRun := p.archivedVersions[source.UUID]
 	isOpen := func(id string) bool { return !source.Seal.Contains(id) }
-	if !hasRun || slices.ContainsFunc(partitionIDs, isOpen) || source.Seal.Version <= version || !source.IsArchived(source.Seal.Version-1) {
+	if !hasRun || slices.ContainsFunc(partitionIDs, isOpen) || source.Seal.Version <= version ||
+		!source.IsArchived(source.Seal.Version-1) && p.checkedSeals[source.UUID] != source.Seal.Version {
 		return &ArchiveNeededError{Source: source, SealedPartitionIDs: partitionIDs}
 	}
 	p.changeDefinition(source.UUID).Seal = nil

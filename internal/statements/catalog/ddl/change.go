@@ -186,7 +186,9 @@ func (s *State) applyChange(change *Change) {
 		for _, definition := range s.ListStoredTables() {
 			s.updateTable(definition.UUID, func(table *Table) {
 				foreign := manifest.VersionRange{After: max(table.getLastUsedVersion(), generationVersionCount)}
+				firstSkippedVersion := table.getLastUsedVersion() + 1
 				table.Definition.Version = table.getLastUsedVersion() + count*generationVersionCount + change.VersionOffset
+				abandonArchives(table.Definition, firstSkippedVersion)
 				foreign.Before = table.Definition.Version
 				table.ForeignVersions = append(slices.Clip(table.ForeignVersions), foreign)
 				table.Definition.FenceVersion = table.Definition.Version

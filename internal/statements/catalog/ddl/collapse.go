@@ -84,7 +84,17 @@ func (p *planner) checkCollapsing(table, previous *schema.Table) error {
 			return fmt.Errorf("column %q: %w", c.Name, err)
 		}
 	}
-	return markSummedColumns(table, previous)
+	if err := markSummedColumns(table, previous); err != nil || !table.IsCollapsing() || previous.Columns == nil {
+		return err
+	}
+	for _, c := range table.Columns {
+		countsRepeats := c.IsSummed || slices.Contains([]string{"sum", "sumWithOverflow", "sumMap", "groupBitXor", "groupArrayArray"}, c.SimpleFunction)
+		if countsRepeats && c.Expression != "" && c.Expression != "0" && previous.FindColumnByID(c.ID) == nil {
+			return errcode.New(errcode.NotImplemented, "cannot add column %q with the default %.255s, which %s would count once for each "+
+				"inserted row of a key; add it without a default", c.Name, c.Expression, table.GetEngineFamily())
+		}
+	}
+	return nil
 }
 
 func (p *planner) checkStateColumn(table *schema.Table, c schema.Column) error {

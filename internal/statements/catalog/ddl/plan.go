@@ -50,8 +50,8 @@ type planner struct {
 	effects []string // One description for each part of change.
 	entry   Entry
 	// flushedRollups must have been archived since archivedVersions, which are those of AfterArchives.
-	flushedRollups   []schema.Rollup
-	archivedVersions map[string]uint64
+	flushedRollups                 []schema.Rollup
+	archivedVersions, checkedSeals map[string]uint64
 }
 
 func (p *planner) describeEffect(format string, arguments ...any) {
@@ -63,7 +63,7 @@ func (p *planner) describeEffect(format string, arguments ...any) {
 func Plan(state *State, request Request) (Entry, error) {
 	p := &planner{Request: request, state: state, change: Change{Operations: map[string][]manifest.PartitionOperation{}}}
 	if wrapped, ok := p.Statement.(*AfterArchives); ok {
-		p.Statement, p.archivedVersions = wrapped.Statement, wrapped.Versions
+		p.Statement, p.archivedVersions, p.checkedSeals = wrapped.Statement, wrapped.Versions, wrapped.CheckedSeals
 	}
 	var err error
 	switch statement := p.Statement.(type) {

@@ -84,7 +84,7 @@ func (t *Table) BuildGroupTable(shard int) *manifest.Table {
 		Operations: slices.Clip(t.Operations), OperationsAfter: t.OperationsAfter,
 		IsStarted: t.IsStarted(shard), IsTTLSuspended: t.IsTTLSuspended, GenerationIDs: t.GenerationIDs,
 		ForeignVersions: t.ForeignVersions, TTLReplacedAt: t.TTLReplacedAt,
-		DetachedRows: t.DetachedRows[shard], Shard: shard, Streams: t.Definition.GetStreamCatalog(),
+		DetachedRows: t.DetachedRows[shard], Shard: shard, Streams: t.Definition.GetStreamCatalog(), Views: describeViews(t.Definition),
 	}
 }
 

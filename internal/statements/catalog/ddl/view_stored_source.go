@@ -136,7 +136,7 @@ func (p *planner) removeDroppedRollups() {
 		if view := p.state.FindTableByUUID(uuid).Definition; view.View != nil {
 			p.changeRollup(view, func(table *schema.Table, index int) {
 				if table.Rollups = slices.Delete(table.Rollups, index, index+1); len(table.Rollups) == 0 {
-					table.Rollups, table.Seal = nil, nil
+					table.Rollups, table.Seal, table.AbandonedVersions = nil, nil, nil
 				}
 			})
 		}

@@ -96,7 +96,7 @@ func (r *Request) LookUp(ctx context.Context, shards Shards) (result shard.Outco
 		request.Role = reservation.RetryLookup
 	}
 	request.Build = func(_ context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
-		if selection = &selections[0]; len(selection.SavedPartitions)+len(selection.ExpiredPartitions) > 0 {
+		if selection = &selections[0]; len(selection.SavedPartitions)+len(selection.ExpiredPartitions)+len(selection.CountedPartitions) > 0 {
 			return nil, nil, ErrPartial
 		}
 		return nil, nil, ErrAbsent

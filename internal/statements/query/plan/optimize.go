@@ -207,8 +207,9 @@ func (a *analyzer) extractFallibleColumns(step *Step, isUsed map[string]bool) (e
 	return extracted
 }
 
+// hasCondition reports whether the step rejects rows, as an ARRAY JOIN does those with empty arrays.
 func (s *Step) hasCondition() bool {
-	return s.Filter != nil || s.Join != nil && (s.Join.movedConditionCount > 0 || s.Join.Condition.Expression != nil)
+	return s.Filter != nil || s.ArrayJoin != nil && !s.ArrayJoin.IsLeft || s.Join != nil && (s.Join.movedConditionCount > 0 || s.Join.Condition.Expression != nil)
 }
 
 // acceptsRightFilter reports whether a filter on names can be applied to the right side instead of the result.

@@ -16,7 +16,9 @@ func SelectRange(snapshot *part.Snapshot, inserts schema.InsertRange) *part.Snap
 		if summary, err := file.Summary(); err != nil || summary.TableVersion < inserts.Start {
 			return []bool{}, err
 		}
-		return file.MapInserts(func(insert part.Insert) bool { return inserts.Contains(insert.TableVersion, insert.SourceVersion) })
+		return file.MapInserts(func(insert part.Insert) bool {
+			return !insert.IsCounted && inserts.Contains(insert.TableVersion, insert.SourceVersion)
+		})
 	})
 	return &result
 }

@@ -1,0 +1,60 @@
+package manifest
+
+// The materialized views of a table keep the rows that it drops or expires, and it removes no insert before they have stored its rows.
+// So in the source of a view, the record of a removed insert proves that the views have counted it. See schema.Rollup.
+
+// CountedWindow is how long the index of a source keeps those records.
+var CountedWindow = Window{Seconds: 30 * 24 * 60 * 60}
+
+// Views describes the views that read a table. It is zero if there is none.
+type Views struct {
+	// FirstVersion is the lowest table version whose inserts a view covers. It is 1 with POPULATE.
+	FirstVersion uint64 `cbor:"1,keyasint,omitempty"`
+	// ArchiveVersion is the highest boundary of an archive, which can be pending. No view has stored an insert from that version on.
+	ArchiveVersion uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// ViewHistory says for which inserts the index of a history knows whether the views have counted them.
+type ViewHistory struct {
+	Views
+	// StartIndex is the entry from which on the views cover the inserts.
+	StartIndex uint64 `cbor:"10,keyasint,omitempty"`
+	// UnknownBelow is the ArchiveVersion at the last loss of entries, rows or records. An archive can have an insert with a lower
+	// table version although the index has no record of its removal.
+	UnknownBelow uint64 `cbor:"11,keyasint,omitempty"`
+}
+
+// applyViewChange runs before the other effects of change.
+func (m *Manifest) applyViewChange(change *Change) {
+	switch history := &m.Views; {
+	case change.Views == Views{}:
+		*history = ViewHistory{}
+		return
+	case history.StartIndex != 0:
+	case change.Views.FirstVersion == 1 || m.NeedsInspection():
+		history.StartIndex = 1
+	default:
+		history.StartIndex = m.Index()
+	}
+	// An archive waits until every replica has logged its version, so only a forced restore can miss one.
+	if m.Views.Views = change.Views; m.IsUncertain && max(m.ForcedIn, m.RebuiltIn) != 0 && change.Views.ArchiveVersion > m.Version {
+		m.recordViewDoubt()
+	}
+}
+
+func (m *Manifest) recordViewDoubt() {
+	m.Views.UnknownBelow = max(m.Views.UnknownBelow, m.Views.ArchiveVersion)
+}
+
+// ListCountedPartitions returns the partitions from which a drop or the TTL has removed rows of write that the views keep.
+func (m *Manifest) ListCountedPartitions(write BlockWrite) (counted []string) {
+	if m.Views.StartIndex == 0 || write.Position.Index < m.Views.StartIndex || !m.Contains(write.Position) || write.isOlderThan(m.RebuiltIn) {
+		return nil
+	}
+	for _, id := range write.Partitions {
+		if tombstone, isFound := m.FindTombstone(id, write.Position.Index); isFound && !tombstone.Voided {
+			counted = append(counted, id)
+		}
+	}
+	return counted
+}

@@ -1,0 +1,162 @@
+package faults
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+const (
+	countViewRows   = "SELECT groupArray((batch, row_count)) FROM (SELECT * FROM counts ORDER BY batch) SETTINGS select_sequential_consistency = 1"
+	countSourceRows = "SELECT count() FROM source SETTINGS select_sequential_consistency = 1"
+	viewQuery       = "SELECT batch, count() AS row_count FROM source GROUP BY batch"
+	archiveView     = "ALTER TABLE view MODIFY QUERY " + viewQuery
+)
+
+// viewFixture has a view that counts the rows of each batch. Its source starts with batch 0. Shard 2 keeps the catalog through a fork of shard 1.
+type viewFixture struct {
+	*fixture
+	holder, erased, survivor *clustertest.Node
+}
+
+func startViewFixture(t *testing.T, ttlClause string) viewFixture {
+	t.Helper()
+	f := viewFixture{fixture: startFixture(t, localcluster.Options{Shards: 2})}
+	f.holder, f.erased, f.survivor = f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.query(f.holder, "DROP TABLE events")
+	f.query(f.holder, "CREATE TABLE source (batch UInt8, bucket UInt8) ENGINE = ReplicatedMergeTree PARTITION BY bucket ORDER BY batch "+ttlClause)
+	f.query(f.holder, "CREATE TABLE counts (batch UInt8, row_count UInt64) ENGINE = SummingMergeTree ORDER BY batch")
+	f.query(f.holder, "CREATE MATERIALIZED VIEW view TO counts AS "+viewQuery)
+	f.query(f.holder, buildViewInsert(0))
+	f.query(f.holder, archiveView)
+	return f
+}
+
+func buildViewInsert(batch int) string {
+	return fmt.Sprintf("INSERT INTO source SETTINGS insert_shard_id = 1, insert_deduplication_token = '%d' VALUES (%[1]d, 1), (%[1]d, 2)", batch)
+}
+
+func (f viewFixture) replaceDisk(node *clustertest.Node, directory string) {
+	f.t.Helper()
+	require.NoError(f.t, node.Erase())
+	require.NoError(f.t, os.CopyFS(node.DataDirectory, os.DirFS(directory)))
+}
+
+// fork continues the shard on the survivor, and the holder on an empty disk. It returns a copy of the holder's former disk.
+func (f viewFixture) fork() string {
+	f.t.Helper()
+	f.loseHolder(f.holder, f.erased, f.survivor)
+	directory := copyDirectory(f.t, f.holder.DataDirectory)
+	f.requireCommand("restore --assume-lost "+f.holder.Name+" --address "+f.erased.HTTPAddress, 0)
+	require.NoError(f.t, f.holder.Erase())
+	f.startNodes(f.holder)
+	return directory
+}
+
+// abandonInsert is fork after an insert of batch 1 that the survivor has missed.
+func (f viewFixture) abandonInsert() string {
+	f.t.Helper()
+	f.survivor.Kill()
+	f.query(f.holder, buildViewInsert(1))
+	return f.fork()
+}
+
+func (f viewFixture) returnHolder(directory string) {
+	f.t.Helper()
+	f.holder.Kill()
+	f.replaceDisk(f.holder, directory)
+	f.startNodes(f.holder)
+	f.query(f.holder, "SYSTEM SYNC REPLICA source")
+}
+
+func (f viewFixture) requireCounts(expectedView, expectedSource string) {
+	f.t.Helper()
+	if view, source := f.query(f.survivor, countViewRows), f.query(f.survivor, countSourceRows); view != expectedView || source != expectedSource {
+		f.t.Fatalf("the view has %s and the source %s rows, expected %s and %s", view, source, expectedView, expectedSource)
+	}
+}
+
+func TestViewCountsExpiredInsertOnceAfterSecondSalvage(t *testing.T) {
+	t.Parallel()
+	f := startViewFixture(t, "TTL toDateTime(if(batch = 1, 1000000000, 4000000000))")
+	f.query(f.holder, "SYSTEM STOP MERGES source")
+	f.query(f.holder, archiveView)
+	directory := f.abandonInsert()
+	f.returnHolder(directory)
+	f.requireCounts("[(0,2),(1,2)]", "4")
+	f.query(f.survivor, "SYSTEM START MERGES source")
+	f.survivor.WaitForResult(t, countSourceRows, "2")
+	f.returnHolder(directory)
+	if actual := f.query(f.survivor, countViewRows); actual != "[(0,2),(1,2)]" {
+		t.Errorf("the view has %s after the second salvage", actual)
+	}
+}
+
+func TestDroppedRowsThatViewLacksAreHeld(t *testing.T) {
+	t.Parallel()
+	f := startViewFixture(t, "")
+	directory := f.abandonInsert()
+	f.query(f.survivor, "ALTER TABLE source DROP PARTITION 1")
+	f.returnHolder(directory)
+	f.requireCounts("[(0,2),(1,1)]", "2")
+	f.requireCommand("salvage list --reason uncounted", 2, "Held: 1 insert with 1 row.")
+	f.requireCommand("salvage replay --all", 0)
+	f.requireCounts("[(0,2),(1,2)]", "3")
+	f.query(f.survivor, "TRUNCATE TABLE source")
+	f.returnHolder(directory)
+	f.requireCommand("salvage list", 0)
+	f.requireCounts("[(0,2),(1,2)]", "0")
+}
+
+// missArchive returns the survivor to a disk from before batch 1 and its archive.
+func (f viewFixture) missArchive() {
+	f.t.Helper()
+	f.survivor.Kill()
+	oldDirectory := copyDirectory(f.t, f.survivor.DataDirectory)
+	f.startNodes(f.survivor)
+	f.query(f.holder, buildViewInsert(1))
+	f.query(f.holder, archiveView)
+	f.survivor.Kill()
+	f.replaceDisk(f.survivor, oldDirectory)
+}
+
+func TestInsertOfMissedArchiveIsHeld(t *testing.T) {
+	t.Parallel()
+	f := startViewFixture(t, "")
+	f.missArchive()
+	f.returnHolder(f.fork())
+	f.query(f.holder, "SYSTEM SYNC REPLICA counts")
+	f.requireCounts("[(0,2)]", "2")
+	f.requireCommand("salvage replay --all --reason archive", 0, "Replayed: 1 insert with 1 row.")
+	f.requireCommand("salvage replay --all --reason counted --skip-views", 0, "Replayed: 1 insert with 2 rows.")
+	f.requireCounts("[(0,2),(1,2)]", "4")
+	f.query(f.survivor, archiveView)
+	f.requireCounts("[(0,2),(1,2)]", "4")
+}
+
+// All nodes lose the steps of an archive from their catalogs, and keep its rows.
+func TestAbandonedArchiveIsReported(t *testing.T) {
+	t.Parallel()
+	f := startViewFixture(t, "")
+	killNodes(f.Nodes...)
+	oldDirectory := copyDirectory(t, f.holder.DataDirectory)
+	f.startNodes(f.Nodes...)
+	f.query(f.holder, buildViewInsert(1))
+	f.query(f.holder, archiveView)
+	killNodes(f.Nodes...)
+	f.wipeRegistry()
+	f.replaceCatalogs(oldDirectory)
+	f.startNodes(f.Nodes...)
+	f.requireCommand("restore --abandon-ddl", 0)
+	f.query(f.holder, buildViewInsert(2))
+	_, err := f.holder.ExecuteWithRetries(t, client.Request{Query: countViewRows})
+	require.Contains(t, fmt.Sprint(err), "partition ID 'all'", "--abandon-ddl has given up")
+	f.query(f.holder, "TRUNCATE TABLE counts")
+	f.query(f.holder, "INSERT INTO counts SELECT batch, count() FROM source GROUP BY batch")
+	f.requireCounts("[(0,2),(1,2),(2,2)]", "6")
+}
