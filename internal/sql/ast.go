@@ -154,7 +154,20 @@ type Select struct {
 	// UnionAll holds the further branches, each without branches of its own. The clauses above apply to the
 	// first branch only. UNION DISTINCT parses to SELECT DISTINCT * FROM (... UNION ALL ...).
 	UnionAll []*Select
+	// Operator, if not empty, replaces UNION ALL. There is then one further branch.
+	Operator SetOperator
 }
+
+// SetOperator combines the rows of two queries.
+type SetOperator string
+
+// The set operators, as spelled in SQL.
+const (
+	ExceptAll         SetOperator = "EXCEPT ALL"
+	ExceptDistinct    SetOperator = "EXCEPT DISTINCT"
+	IntersectAll      SetOperator = "INTERSECT ALL"
+	IntersectDistinct SetOperator = "INTERSECT DISTINCT"
+)
 
 // SubtotalKind says by which subsets of its keys a GROUP BY also groups.
 type SubtotalKind string

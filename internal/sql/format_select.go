@@ -1,5 +1,9 @@
 package sql
 
+import (
+	"cmp"
+)
+
 func (f *formatter) writeSubquery(query *Select) {
 	f.write("(")
 	f.writeSelect(query)
@@ -63,7 +67,7 @@ func (f *formatter) writeSelect(query *Select) {
 	f.writeClause("LIMIT", query.Limit)
 	f.writeClause("OFFSET", query.Offset)
 	for _, branch := range query.UnionAll {
-		f.write(" UNION ALL ")
+		f.write(" ", cmp.Or(string(query.Operator), "UNION ALL"), " ")
 		f.writeSelect(branch)
 	}
 	f.writeIf(query.Settings != nil, " SETTINGS ")

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -9,16 +10,22 @@ import (
 )
 
 func (p *parser) parseCreate() Statement {
-	switch {
+	switch orReplace := p.accept("OR REPLACE"); {
+	case p.accept("TABLE"):
+		return p.parseCreateTable(orReplace)
+	case p.accept("VIEW"):
+		return p.parseCreatePlainView(orReplace)
+	case p.accept("DICTIONARY"):
+		return p.parseCreateDictionary(orReplace)
+	case orReplace:
+		p.refuseKeywords("CREATE OR REPLACE ")
 	case p.accept("DATABASE"):
 		return p.parseCreateDatabase()
-	case p.accept("TABLE"):
-		return p.parseCreateTable()
 	case p.accept("MATERIALIZED VIEW"):
 		return p.parseCreateView()
 	}
-	p.refuse("CREATE ", "OR REPLACE", "VIEW", "TEMPORARY TABLE", "DICTIONARY", "USER", "ROLE", "INDEX", "FUNCTION")
-	p.failExpected("DATABASE, TABLE or MATERIALIZED VIEW")
+	p.refuse("CREATE ", "TEMPORARY TABLE", "TEMPORARY VIEW", "LIVE VIEW", "WINDOW VIEW", "USER", "ROLE", "INDEX", "FUNCTION")
+	p.failExpected("DATABASE, TABLE, VIEW, MATERIALIZED VIEW or DICTIONARY")
 	return &CreateTable{}
 }
 
@@ -46,17 +53,29 @@ func (p *parser) parseEngine() *Function {
 	return engine
 }
 
-func (p *parser) parseCreateTable() *CreateTable {
-	statement := &CreateTable{IfNotExists: p.accept("IF NOT EXISTS"), Table: p.parseTableName()}
+func (p *parser) parseCreateTable(orReplace bool) *CreateTable {
+	statement := &CreateTable{OrReplace: orReplace, IfNotExists: !orReplace && p.accept("IF NOT EXISTS"), Table: p.parseTableName()}
 	p.refuse("CREATE TABLE with ", "UUID")
 	p.acceptOnCluster()
 	if p.accept("(") {
 		p.parseTableElements(statement)
 	}
-	for p.parseTableClause(statement) {
+	for !p.isAtTableQuery() && p.parseTableClause(statement) {
 		continue
 	}
+	if statement.As == nil && p.isAtTableQuery() {
+		if statement.IsEmpty = p.accept("EMPTY"); p.token.is("COMMENT") {
+			statement.Comment = p.parseOptionalComment()
+		}
+		p.expect("AS")
+		statement.Select = p.parseOutermostSelect()
+		statement.Comment = cmp.Or(p.parseOptionalComment(), statement.Comment)
+	}
 	return statement
+}
+
+func (p *parser) isAtTableQuery() bool {
+	return p.token.is("EMPTY") || p.isAt("AS SELECT") || p.isAt("AS WITH") || p.isAt("AS (")
 }
 
 func (p *parser) parseTableElements(statement *CreateTable) {
@@ -90,7 +109,7 @@ func (p *parser) isTypeName(t token) bool {
 // parseTableClause parses one clause after the columns, and reports whether there was one.
 func (p *parser) parseTableClause(statement *CreateTable) bool {
 	p.refuse("", "SAMPLE BY")
-	p.refuse("CREATE TABLE ", "AS SELECT", "AS WITH", "AS (", "EMPTY AS", "CLONE AS")
+	p.refuse("CREATE TABLE ", "CLONE AS")
 	switch {
 	case statement.As == nil && statement.Columns == nil && p.accept("AS"):
 		source := p.parseTableName()
@@ -181,11 +200,11 @@ func (p *parser) parseDrop() Statement {
 	if p.accept("DATABASE") {
 		return &DropDatabase{IfExists: p.accept("IF EXISTS"), Name: p.parseDatabaseName()}
 	}
-	kind := acceptAny(p, "TABLE", "VIEW")
+	kind := acceptAny(p, "TABLE", "VIEW", "DICTIONARY")
 	if kind == "" {
 		p.refuseKeywords("DROP ")
 	}
-	statement := &DropTable{IsView: kind == "VIEW", IfExists: p.accept("IF EXISTS")}
+	statement := &DropTable{IsView: kind == "VIEW", IsDictionary: kind == "DICTIONARY", IfExists: p.accept("IF EXISTS")}
 	p.refuse("DROP TABLE ", "IF EMPTY")
 	statement.Tables = parseList(p, p.parseTableName)
 	return statement

@@ -399,7 +399,7 @@ func (p *parser) parseParenthesized() Expression {
 
 func (p *parser) parseAsterisk(qualifier []string) Expression {
 	asterisk := &Asterisk{Qualifier: qualifier}
-	if p.token.is("EXCEPT") && !p.isAt("EXCEPT SELECT") {
+	if p.token.is("EXCEPT") && !p.isAt("EXCEPT SELECT") && !p.isAt("EXCEPT ( SELECT") && !p.isAt("EXCEPT ALL") && !p.isAt("EXCEPT DISTINCT") {
 		p.advance()
 		asterisk.Except = p.parseColumnNames()
 	}

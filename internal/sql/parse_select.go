@@ -38,28 +38,54 @@ func (s *Select) getUnionOperand() *Select {
 
 // parseUnion parses the branches that follow first. The settings of each apply only to itself.
 func (p *parser) parseUnion(first *Select) *Select {
-	result := first
-	for p.accept("UNION") {
-		mode := acceptAny(p, "ALL", "DISTINCT")
-		if mode == "" {
-			p.failExpected("ALL or DISTINCT after UNION")
-		}
-		if result.Settings != nil {
-			result = p.nestSelect(result)
-		}
-		branch := p.parseBranch()
-		if branch.UnionAll != nil || branch.Settings != nil {
-			branch = selectAllFrom(branch)
-			p.addLevel()
-		}
-		result.UnionAll = append(result.UnionAll, branch)
-		if mode == "DISTINCT" {
-			result = p.nestSelect(result)
-			result.Distinct = true
+	result := p.parseIntersection(first)
+	for {
+		switch {
+		case p.accept("UNION"):
+			mode := acceptAny(p, "ALL", "DISTINCT")
+			if mode == "" {
+				p.failExpected("ALL or DISTINCT after UNION")
+			}
+			if result = p.addBranch(result, "", p.parseIntersection(p.parseBranch())); mode == "DISTINCT" {
+				result = p.nestSelect(result)
+				result.Distinct = true
+			}
+		case p.token.is("EXCEPT"):
+			operator := p.parseSetOperator(ExceptAll, ExceptDistinct)
+			result = p.addBranch(result, operator, p.parseIntersection(p.parseBranch()))
+		default:
+			return result
 		}
 	}
-	p.refuse("", "INTERSECT", "EXCEPT")
-	return result
+}
+
+// parseIntersection parses each INTERSECT that follows first. It binds more tightly than UNION and EXCEPT.
+func (p *parser) parseIntersection(first *Select) *Select {
+	for p.token.is("INTERSECT") {
+		operator := p.parseSetOperator(IntersectAll, IntersectDistinct)
+		first = p.addBranch(first, operator, p.parseBranch())
+	}
+	return first
+}
+
+func (p *parser) parseSetOperator(all, distinct SetOperator) SetOperator {
+	if p.advance(); acceptAny(p, "ALL", "DISTINCT") == "DISTINCT" {
+		return distinct
+	}
+	return all
+}
+
+// addBranch returns left operator right. An empty operator is UNION ALL.
+func (p *parser) addBranch(left *Select, operator SetOperator, right *Select) *Select {
+	if left.Settings != nil || left.UnionAll != nil && (left.Operator != "" || operator != "") {
+		left = p.nestSelect(left)
+	}
+	if right.UnionAll != nil || right.Settings != nil {
+		right = selectAllFrom(right)
+		p.addLevel()
+	}
+	left.UnionAll, left.Operator = append(left.UnionAll, right), operator
+	return left
 }
 
 // nestSelect returns SELECT * FROM (inner) with the WITH clause of inner, which later branches see too.

@@ -8,7 +8,7 @@ import (
 )
 
 // unsupportedStatements are the first words of ClickHouse's other statements.
-var unsupportedStatements = newKeywordSet(`ATTACH BACKUP BEGIN COMMIT DETACH EXCHANGE GRANT MOVE RENAME REPLACE
+var unsupportedStatements = newKeywordSet(`ATTACH BACKUP BEGIN COMMIT DETACH GRANT MOVE REPLACE
 	RESTORE REVOKE ROLLBACK UNDROP WATCH`)
 
 func (p *parser) parseStatement() Statement {
@@ -31,6 +31,10 @@ func (p *parser) parseStatementBody() Statement {
 		return p.parseDrop()
 	case p.accept("ALTER"):
 		return p.parseAlter()
+	case p.accept("RENAME"):
+		return p.parseRename(false)
+	case p.accept("EXCHANGE"):
+		return p.parseRename(true)
 	case p.accept("TRUNCATE"):
 		return p.parseTruncate()
 	case p.accept("OPTIMIZE"):
@@ -75,12 +79,12 @@ func (p *parser) acceptKeywordBeforeName(keyword string) bool {
 	return (next.isName() || next.is("{")) && p.accept(keyword)
 }
 
-// parseObjectName parses DATABASE name, or [TABLE | VIEW] name.
+// parseObjectName parses DATABASE name, or [TABLE | VIEW | DICTIONARY] name.
 func (p *parser) parseObjectName() TableName {
 	if p.acceptKeywordBeforeName("DATABASE") {
 		return TableName{Database: p.parseDatabaseName()}
 	}
-	_ = p.acceptKeywordBeforeName("TABLE") || p.acceptKeywordBeforeName("VIEW")
+	_ = p.acceptKeywordBeforeName("TABLE") || p.acceptKeywordBeforeName("VIEW") || p.acceptKeywordBeforeName("DICTIONARY")
 	return p.parseTableName()
 }
 
@@ -182,7 +186,12 @@ func (p *parser) parsePartition() Partition {
 }
 
 func (p *parser) parseSystem() *System {
-	statement := &System{Kind: acceptAny(p, RestoreReplica, RestartReplica, SyncReplica, DropReplica, StopMerges, StartMerges)}
+	if kind := acceptAny(p, ReloadDictionaries, FlushLogs); kind != "" {
+		p.acceptOnCluster()
+		_ = kind == FlushLogs && (p.accept("query_log") || p.accept("system . query_log"))
+		return &System{Kind: kind}
+	}
+	statement := &System{Kind: acceptAny(p, ReloadDictionary, RestoreReplica, RestartReplica, SyncReplica, DropReplica, StopMerges, StartMerges)}
 	allowsAllTables := statement.Kind == StopMerges || statement.Kind == StartMerges
 	if statement.Kind == "" {
 		if !p.accept("RESTART REPLICAS") {

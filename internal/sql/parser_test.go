@@ -97,6 +97,7 @@ func checkExpressionRoundTrip(t *testing.T, expression Expression) {
 
 // selectCases pairs a query with its canonical text. An empty text means that the query is canonical.
 var selectCases = [][2]string{
+	{"SELECT 1 EXCEPT SELECT 2 INTERSECT DISTINCT SELECT 3", "SELECT 1 EXCEPT ALL SELECT * FROM (SELECT 2 INTERSECT DISTINCT SELECT 3)"},
 	{"SELECT DISTINCT a AS x, t.*, * EXCEPT (b) FROM db.t AS u WHERE a = {id:Array(UInt8)}", ""},
 	{"select a x, 1 check, from `db`.\"t\" u prewhere a where b;;", "SELECT a AS x, 1 AS check FROM db.t AS u WHERE a AND b"},
 	{"SELECT any(a) RESPECT NULLS OVER (w ROWS 1 + 2 PRECEDING), rank() OVER w WINDOW w AS (PARTITION BY b ORDER BY c NULLS LAST) QUALIFY d",
@@ -264,7 +265,6 @@ var errorCases = []struct {
 	{"SELECT a FROM t GROUP BY a, ROLLUP(b)", errcode.NotImplemented, "beside other keys"},
 	{"SELECT a FROM t FINAL SAMPLE 1", errcode.NotImplemented, "SAMPLE"},
 	{"SELECT a FROM t LIMIT 1 WITH TIES", errcode.NotImplemented, "WITH TIES"},
-	{"SELECT 1 EXCEPT SELECT 2", errcode.NotImplemented, "EXCEPT"},
 	{"ALTER TABLE t ON CLUSTER main DELETE WHERE a = 1", errcode.NotImplemented, "a mutation (ALTER TABLE ... DELETE)"},
 	{"ALTER TABLE t MODIFY COLUMN a UInt8", errcode.NotImplemented, "ALTER TABLE ... MODIFY COLUMN"},
 	{"BACKUP TABLE t TO Disk('a', 'b')", errcode.NotImplemented, "BACKUP"},
@@ -272,7 +272,7 @@ var errorCases = []struct {
 	{"CREATE MATERIALIZED VIEW v TO t ENGINE = MergeTree AS SELECT 1", errcode.SyntaxError, "a view with TO"},
 	{"CREATE MATERIALIZED VIEW v REFRESH EVERY 1 HOUR TO t AS SELECT 1", errcode.NotImplemented, "REFRESH"},
 	{"CREATE TABLE t (a UInt8, INDEX i a TYPE minmax)", errcode.NotImplemented, "INDEX"},
-	{"SYSTEM FLUSH LOGS", errcode.NotImplemented, "SYSTEM FLUSH LOGS"},
+	{"SYSTEM FLUSH DISTRIBUTED t", errcode.NotImplemented, "SYSTEM FLUSH DISTRIBUTED"},
 }
 
 func checkError(t *testing.T, text string, code errcode.Code, expected string) {

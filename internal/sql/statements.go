@@ -36,6 +36,9 @@ type CreateTable struct {
 	Options
 	Table         TableName
 	IfNotExists   bool
+	OrReplace     bool
+	Select        *Select // AS SELECT.
+	IsEmpty       bool    // EMPTY AS SELECT takes only the columns of Select.
 	Columns       []ColumnDefinition
 	Projections   []ProjectionDefinition
 	As            *TableName // The table whose definition is copied.
@@ -48,12 +51,13 @@ type CreateTable struct {
 	Comment       string
 }
 
-// DropTable is DROP TABLE or DROP VIEW.
+// DropTable is DROP TABLE, DROP VIEW or DROP DICTIONARY.
 type DropTable struct {
 	Options
-	Tables   []TableName
-	IsView   bool
-	IfExists bool
+	Tables       []TableName
+	IsView       bool
+	IsDictionary bool
+	IfExists     bool
 }
 
 // Truncate is TRUNCATE TABLE.
@@ -145,6 +149,10 @@ const (
 	DropReplica    SystemKind = "DROP REPLICA"
 	StopMerges     SystemKind = "STOP MERGES"
 	StartMerges    SystemKind = "START MERGES"
+
+	ReloadDictionary   SystemKind = "RELOAD DICTIONARY"
+	ReloadDictionaries SystemKind = "RELOAD DICTIONARIES"
+	FlushLogs          SystemKind = "FLUSH LOGS"
 )
 
 // System is a SYSTEM statement.

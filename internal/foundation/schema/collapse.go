@@ -6,6 +6,7 @@ import "strings"
 const (
 	SummingMergeTree     = "SummingMergeTree"
 	AggregatingMergeTree = "AggregatingMergeTree"
+	ReplacingMergeTree   = "ReplacingMergeTree"
 )
 
 // ReplicatedPrefix begins the name of each engine that deduplicates as ReplicatedMergeTree does.
@@ -17,10 +18,16 @@ func (t *Table) GetEngineFamily() string {
 	return name
 }
 
-// IsCollapsing reports whether the engine is SummingMergeTree or AggregatingMergeTree.
+// IsCollapsing reports whether a query combines the rows with equal sort keys.
 func (t *Table) IsCollapsing() bool {
 	family := t.GetEngineFamily()
-	return family == SummingMergeTree || family == AggregatingMergeTree
+	return family == SummingMergeTree || family == AggregatingMergeTree || family == ReplacingMergeTree
+}
+
+// Replacing names the columns by which a ReplacingMergeTree chooses among the rows of a key.
+type Replacing struct {
+	VersionID   ColumnID `json:"version_id"`
+	IsDeletedID ColumnID `json:"is_deleted_id,omitempty"` // 0 if the engine has no such argument.
 }
 
 // FormatType returns the type of c as it was declared.

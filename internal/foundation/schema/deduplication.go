@@ -62,6 +62,9 @@ func (t *Table) GetDeduplicationWindow() (seconds, insertCount uint64) {
 		value, err := strconv.ParseUint(t.Settings[name], 10, 64)
 		return value, err == nil
 	}
+	if t.Replacing != nil { // An insert can return a key to its earlier values, and a repeated row changes no result.
+		return 0, 0
+	}
 	if !strings.HasPrefix(t.GetEngine(), ReplicatedPrefix) {
 		insertCount, _ = getSetting(NonReplicatedWindowSetting)
 		return 0, insertCount

@@ -78,6 +78,7 @@ type Table struct {
 	// LastDropVersion is the version of the last drop of a partition since the first of Growths, or 0. See growth.CheckRead.
 	LastDropVersion uint64 `json:"last_drop_version,omitempty"`
 
+	Replacing   *Replacing   `json:"replacing,omitempty"`
 	Projections []Projection `json:"projections,omitempty"`
 	// Rollups has the views from stored tables that read or write the table. RollupVersion is the version at which they last changed the
 	// rows that a read derives. A shard refuses such a read if it was planned earlier.
@@ -100,6 +101,11 @@ type Table struct {
 	RequiresTargetScope bool `json:"requires_target_scope,omitempty"`
 	// View is set for a materialized view, which has no shards. Columns is then the result of its query.
 	View *View `json:"view,omitempty"`
+	// NamedQuery is set for a plain view or a dictionary, which has no shards either.
+	NamedQuery *NamedQuery `json:"named_query,omitempty"`
+	// ReadFenceVersion is the version at which a NamedQuery that read the table was last replaced, renamed or dropped. A shard refuses a
+	// query that was planned before it, and still takes such an insert.
+	ReadFenceVersion uint64 `json:"read_fence_version,omitempty"`
 }
 
 // GetQualifiedName returns "database.table" without quotes, for messages and metrics.

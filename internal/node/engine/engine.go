@@ -161,7 +161,19 @@ func (x *execution) execute(ctx context.Context, statement sql.Statement) error 
 	case *sql.KillQuery:
 		return x.killQueries(ctx, node)
 	case *sql.System:
+		switch node.Kind {
+		case sql.ReloadDictionary:
+			return x.checkDictionary(ctx, node.Table)
+		case sql.ReloadDictionaries, sql.FlushLogs: // Each query reads the present rows of both.
+			return nil
+		}
 		return x.runSystem(ctx, node)
+	case *sql.CreateNamedQuery:
+		return x.createNamedQuery(ctx, *node)
+	case *sql.CreateTable:
+		if node.Select != nil {
+			return x.createTableAsSelect(ctx, *node)
+		}
 	case *sql.Optimize:
 		return x.optimize(ctx, node)
 	case *sql.CheckTable:

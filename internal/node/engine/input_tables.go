@@ -28,12 +28,12 @@ func (x *execution) findInput(ctx context.Context, name sql.TableName) (*view.In
 	})
 }
 
-// resolveCurrentColumns is resolveCurrentTable for a name that can also be an input table, which no shard knows.
+// resolveCurrentColumns is resolveCurrentTable for a name that can also be an input table or a named query, which no shard knows.
 func (x *execution) resolveCurrentColumns(ctx context.Context, name sql.TableName) (*schema.Table, error) {
-	switch input, err := x.findInput(ctx, name); {
+	switch table, err := x.describeTable(ctx, name); {
 	case err != nil:
 		return nil, err
-	case input == nil:
+	case !table.IsInput() && table.NamedQuery == nil:
 		return x.resolveCurrentTable(ctx, name)
 	}
 	if _, err := x.config.Catalog.ConfirmAfterError(ctx, errcode.New(errcode.MetadataMismatch, "it has the columns of table %s", x.qualify(name))); err != nil {

@@ -66,8 +66,14 @@ func (r tableResolver) FindVirtualTable(database, name string) *query.VirtualTab
 }
 
 func (r tableResolver) Resolve(ctx context.Context, database, name string) (*schema.Table, error) {
-	table, err := r.engine.config.Catalog.Resolve(ctx, database, name)
-	if err == nil {
+	table, err := catalog.Lookup(ctx, r.engine.config.Catalog, func(state *ddl.State) (*schema.Table, error) {
+		qualified := sql.TableName{Database: database, Name: name}
+		if named := findNamedQuery(state, qualified); named != nil {
+			return named, nil
+		}
+		return state.Resolve(qualified)
+	})
+	if err == nil && table.NamedQuery == nil {
 		_, err = layout.Get(table) // The planner needs the time zones of the columns.
 	}
 	return table, err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
@@ -63,7 +64,7 @@ func (e *Engine) runProcess(ctx context.Context, p *process, run func(context.Co
 		return err
 	}
 	statistics := p.getStatistics()
-	e.config.Logger.Warn(message, "query_id", p.initialQueryID, "user", p.user, "tables", strings.Join(statistics.TableNames, ","),
+	e.config.Logger.Warn(message, "query_id", p.initialQueryID, "user", p.user, "tables", strings.Join(column.MapSlice(statistics.TableNames, sql.TableName.String), ","),
 		"elapsed", time.Since(p.startTime), "read_rows", statistics.ReadRows, "peak_memory_bytes", statistics.PeakMemoryBytes, "error", err)
 	return err
 }

@@ -24,6 +24,10 @@ func (x *execution) logRemovals(statement sql.Statement, err error) {
 		for _, table := range node.Tables {
 			logRemoval("DROP TABLE", "table", qualifyName(table))
 		}
+	case *sql.CreateTable:
+		if node.OrReplace {
+			logRemoval("CREATE OR REPLACE TABLE", "table", qualifyName(node.Table))
+		}
 	case *sql.Truncate:
 		logRemoval("TRUNCATE", "table", qualifyName(node.Table))
 	case *sql.AlterTable:

@@ -67,6 +67,9 @@ func (x *execution) describeTable(ctx context.Context, name sql.TableName) (*sch
 		return x.describeSystemTable(name.Name), nil
 	}
 	return catalog.Lookup(ctx, x.config.Catalog, func(state *ddl.State) (*schema.Table, error) {
+		if named := findNamedQuery(state, name); named != nil {
+			return named, nil
+		}
 		table, err := state.GetTable(name)
 		if err != nil {
 			return nil, err
@@ -139,6 +142,9 @@ func (x *execution) describe(ctx context.Context, statement *sql.Describe) error
 		stringColumn("comment", func(c schema.Column) string { return c.Comment }),
 		stringColumn("codec_expression", func(c schema.Column) string { return c.Codec }),
 		stringColumn("ttl_expression", constant[schema.Column]("")),
+	}
+	if x.settings.DescribeCompactOutput {
+		columns = columns[:2]
 	}
 	if x.settings.DescribeIncludeSubcolumns {
 		columns = append(columns, flagColumn("is_subcolumn", constant[schema.Column](false)))

@@ -32,6 +32,7 @@ func (e *Engine) defineSystemTables() map[string]*query.VirtualTable {
 		"columns":            e.defineColumns(),
 		"databases":          e.defineDatabases(),
 		"detached_parts":     e.defineDetachedParts(),
+		"dictionaries":       e.defineDictionaries(),
 		"disks":              e.defineDisks(),
 		"functions":          defineFunctions(),
 		"kafka_consumers":    e.defineKafkaConsumers(),
@@ -96,7 +97,7 @@ func (e *Engine) defineTables() *query.VirtualTable {
 		uint32Column("shard_count", func(t row) int { return t.ShardCount }),
 		stringColumn("create_table_query", func(t row) string { return ddl.FormatCreateTable(t, true) }),
 		stringColumn("engine_full", func(t row) string { return ddl.FormatEngine(t, " ") }),
-		stringColumn("as_select", func(t row) string { return cmp.Or(t.View, &schema.View{}).Query }),
+		stringColumn("as_select", getViewQuery),
 		stringColumn("partition_key", func(t row) string { return ddl.FormatKey(t.PartitionBy) }),
 		stringColumn("sorting_key", func(t row) string { return strings.Join(ddl.ListSortKey(t), ", ") }),
 		stringColumn("primary_key", ddl.FormatPrimaryKey),
@@ -129,6 +130,7 @@ func (e *Engine) defineColumns() *query.VirtualTable {
 	}
 	type row = *columnRow
 	hasKind := func(kind column.Kind) func(row) bool { return func(c row) bool { return c.Type.Kind == kind } }
+	hasPrecision := func(c row) bool { return c.Type.Kind.IsInteger() || c.Type.Kind == column.KindDecimal }
 	return newVirtualTable(listColumns,
 		stringColumn("database", func(c row) string { return c.table.Database }),
 		stringColumn("table", func(c row) string { return c.table.Name }),
@@ -144,10 +146,20 @@ func (e *Engine) defineColumns() *query.VirtualTable {
 		flagColumn("is_in_sampling_key", constant[row](false)),
 		stringColumn("compression_codec", func(c row) string { return ddl.FormatCodec(c.Column) }),
 		nullableColumn(uint64Column("character_octet_length", func(c row) int { return c.Type.Length }), hasKind(column.KindFixedString)),
-		nullableColumn(uint64Column("numeric_precision", func(c row) int { return c.Type.Precision }), hasKind(column.KindDecimal)),
-		nullableColumn(uint64Column("numeric_scale", func(c row) int { return c.Type.Scale }), hasKind(column.KindDecimal)),
+		nullableColumn(uint64Column("numeric_precision", func(c row) int { precision, _ := getPrecision(c.Type); return precision }), hasPrecision),
+		nullableColumn(uint64Column("numeric_precision_radix", func(c row) int { _, radix := getPrecision(c.Type); return radix }), hasPrecision),
+		nullableColumn(uint64Column("numeric_scale", func(c row) int { return c.Type.Scale }), hasPrecision),
 		nullableColumn(uint64Column("datetime_precision", func(c row) int { return c.Type.Scale }), func(c row) bool { return c.Type.Kind.IsTemporal() }),
 	)
+}
+
+// getPrecision returns the digit count of an integer or a decimal type, and the base of those digits.
+func getPrecision(t *column.Type) (digitCount, radix int) {
+	if t.Kind == column.KindDecimal {
+		return t.Precision, 10
+	}
+	sizeBytes, _ := column.MeasureDefault(t.Base())
+	return 8 * sizeBytes, 2
 }
 
 func defineSettings() *query.VirtualTable {

@@ -144,6 +144,9 @@ func buildDefinitions() map[string]definition {
 		"groupUniqArray":  collector(resolveGroupUniqArray, 1),
 		"topK":            collector(resolveTopK, 2),
 		"sumWithOverflow": unary(resolveSumWithOverflow),
+		funnelName: {
+			minimumArguments: 2, maximumArguments: 1 + maximumFunnelSteps, maximumParameters: 1 + len(funnelModes), resolve: resolveFunnel,
+		},
 	}
 	for _, name := range []string{"sum", "min", "max"} {
 		result[name+"Map"] = definition{minimumArguments: 1, maximumArguments: 2, resolve: resolveMap(name)}

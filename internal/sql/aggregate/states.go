@@ -53,7 +53,7 @@ func resolveSimpleState(c call) (*Function, error) {
 
 // NeedsVersion4 reports whether release 76083bc lacks the function name.
 func NeedsVersion4(name string) bool {
-	return strings.Contains(name, "State") || strings.Contains(name, "Merge") || strings.Contains(name, "Map")
+	return strings.Contains(name, "State") || strings.Contains(name, "Merge") || strings.Contains(name, "Map") || strings.HasPrefix(name, funnelName)
 }
 
 func resolveState(c call) (*Function, error) {

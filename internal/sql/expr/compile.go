@@ -29,6 +29,16 @@ type Constant struct {
 // Set holds the rows on the right side of IN.
 type Set = function.Set
 
+// SetIndex is the hash table of a Set that holds a dictionary.
+type SetIndex = function.SetIndex
+
+// The functions with which the planner writes the lookups in a dictionary.
+const (
+	DictionaryKey   = function.DictionaryKey
+	DictionaryRow   = function.DictionaryRow
+	DictionaryValue = function.DictionaryValue
+)
+
 // Options holds what an expression can refer to besides its inputs.
 type Options struct {
 	// OnNondeterministic, if not nil, is called by EvaluateConstant if another call can return another value.

@@ -90,6 +90,8 @@ var implementedDefinitions = map[string]definition{
 
 	"max_query_size": define(uint64Type, "0", func(s *Settings) *uint64 { return &s.MaxQueryBytes },
 		"A statement of more bytes, without insert data, fails. 0 means the limit of the server, which no value raises."),
+	"describe_compact_output": define(boolType, "0", func(s *Settings) *bool { return &s.DescribeCompactOutput },
+		"1 makes DESCRIBE return only names and types."),
 	"describe_include_subcolumns": define(boolType, "0", func(s *Settings) *bool { return &s.DescribeIncludeSubcolumns },
 		"1 adds the column is_subcolumn to DESCRIBE."),
 	"check_query_single_value_result": define(boolType, "0", func(s *Settings) *bool { return &s.CheckQuerySingleValueResult },

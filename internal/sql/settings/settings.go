@@ -63,6 +63,7 @@ type Settings struct {
 
 	// Other statements.
 	MaxQueryBytes               uint64
+	DescribeCompactOutput       bool
 	DescribeIncludeSubcolumns   bool
 	CheckQuerySingleValueResult bool
 	MutationsSync               int

@@ -53,7 +53,7 @@ type execution struct {
 	mutex               sync.Mutex
 	isStale             bool
 	isHeaderSent        atomic.Bool // It is set under mutex.
-	tableNames          []string
+	tableNames          []sql.TableName
 	unreadDistributions []*distribution // They are built and have not begun to run.
 	readsByUUID         map[string]*tableReads
 	isPlanned           bool // The reference counts in readsByUUID are final.
@@ -142,8 +142,8 @@ func (x *execution) FindVirtualFields(name sql.TableName) []column.Field {
 // ResolveTable implements plan.Host. All references to a table get one definition, also during concurrent DDL.
 func (x *execution) ResolveTable(ctx context.Context, name sql.TableName) (*schema.Table, error) {
 	x.mutex.Lock()
-	if !slices.Contains(x.tableNames, name.String()) {
-		x.tableNames = append(x.tableNames, name.String())
+	if !slices.Contains(x.tableNames, name) {
+		x.tableNames = append(x.tableNames, name)
 	}
 	table := x.tablesByName[name]
 	x.mutex.Unlock()

@@ -36,7 +36,7 @@ type Tables interface {
 	// FindVirtualTable returns nil if database.name is not a virtual table. The executor itself
 	// provides system.one and system.numbers.
 	FindVirtualTable(database, name string) *VirtualTable
-	// Resolve returns a stored table. It follows a Distributed table to its target.
+	// Resolve returns a stored table, a plain view or a dictionary. It follows a Distributed table to its target.
 	Resolve(ctx context.Context, database, name string) (*schema.Table, error)
 }
 
@@ -86,6 +86,8 @@ type Request struct {
 	InterruptOutput func()
 	// QueryID and QueryText name the statement in its fragments.
 	QueryID, QueryText string
+
+	needsOnlyTypes bool // See plan.Options.
 }
 
 // Statistics describes a finished query.
@@ -94,7 +96,7 @@ type Statistics struct {
 	ResultRows          uint64
 	PeakMemoryBytes     int64
 	Stale               bool
-	TableNames          []string // Of the stored tables that the query refers to.
+	TableNames          []sql.TableName // Of the stored tables, views and dictionaries that the query refers to.
 	// RowsBeforeLimit is a lower bound of the rows that the result would have without LIMIT. It is nil if there is none.
 	RowsBeforeLimit *uint64
 }
@@ -159,8 +161,9 @@ func (e *Executor) Run(ctx context.Context, request Request, output column.Block
 	})
 }
 
-// Describe returns the result columns of request. It runs only its scalar and IN subqueries.
+// Describe returns the result columns of request. It runs only its scalar subqueries.
 func (e *Executor) Describe(ctx context.Context, request Request) (fields []column.Field, err error) {
+	request.needsOnlyTypes = true
 	_, err = e.execute(ctx, request, func(_ context.Context, _ *execution, statement *plan.Statement) error {
 		fields = statement.Fields
 		return nil
@@ -195,7 +198,7 @@ func (e *Executor) execute(ctx context.Context, request Request, use func(contex
 	hasLimit := false
 	x, err := e.runWithRestarts(ctx, request, func(ctx context.Context, x *execution) error {
 		options := plan.Options{ClusterName: e.config.Topology.ClusterName, Settings: request.Settings, Parameters: request.Parameters}
-		options.CheckUnscopedRead, options.Archive = request.CheckUnscopedRead, request.Archive
+		options.CheckUnscopedRead, options.Archive, options.NeedsOnlyTypes = request.CheckUnscopedRead, request.Archive, request.needsOnlyTypes
 		statement, err := plan.Analyze(ctx, request.Select, x, options)
 		if err != nil {
 			return err

@@ -224,10 +224,11 @@ func (r *fragmentRun) applySteps(environment *operator.Environment, source opera
 func (r *fragmentRun) openScan(environment *operator.Environment, snapshot *part.Snapshot, steps []plan.Step) (operator.Stream, []plan.Step, error) {
 	r.counters.ComputingCount.Add(1)
 	defer r.counters.ComputingCount.Add(-1)
-	if planned := r.fragment.Source.Table; planned.Version < snapshot.Table.FenceVersion {
+	fenceVersion := max(snapshot.Table.FenceVersion, snapshot.Table.ReadFenceVersion)
+	if planned := r.fragment.Source.Table; planned.Version < fenceVersion {
 		return operator.Stream{}, nil, errcode.New(errcode.MetadataMismatch,
 			"the query was planned at version %d of table %s, and its columns or names changed at version %d; retry the query",
-			planned.Version, planned.Name, snapshot.Table.FenceVersion)
+			planned.Version, planned.Name, fenceVersion)
 	}
 	request := scan.Request{Snapshot: snapshot, Columns: r.fragment.Source.Columns, Counters: &r.counters, Scheduler: r.executor.scheduler}
 	request.IsStreamed = !slices.ContainsFunc(r.fragment.Steps, func(step plan.Step) bool { return step.Aggregate != nil || step.Sort != nil })

@@ -12,6 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 )
@@ -164,7 +165,7 @@ func (e *Executor) serveFragment(ctx context.Context, f *fragment, stream *peer.
 	s := &f.Session
 	description := Fragment{QueryID: s.QueryID, QueryText: s.QueryText, Database: s.Database, User: s.User, Table: f.getTableName()}
 	description.GetStatistics = func() Statistics {
-		statistics := Statistics{PeakMemoryBytes: memory.GetPeakBytes(), TableNames: []string{f.getTableName().String()}}
+		statistics := Statistics{PeakMemoryBytes: memory.GetPeakBytes(), TableNames: []sql.TableName{f.getTableName()}}
 		if started := running.Load(); started != nil {
 			statistics.ReadRows, statistics.ReadBytes = started.counters.ReadRows.Load(), started.counters.ReadBytes.Load()
 		}

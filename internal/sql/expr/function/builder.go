@@ -37,6 +37,7 @@ type Lambda struct {
 type Set struct {
 	Types []*column.Type
 	Block *column.Block
+	Index *SetIndex // Set for a dictionary.
 }
 
 // NewAnnotated returns an argument that is a *Lambda or a Set.

@@ -104,7 +104,7 @@ func (b *Builder) listMembers(left, right *Node) []*Node {
 // listSets returns the rows of a constant right side. Each element of a list has its own types.
 func (b *Builder) listSets(left, right *Node) ([]Set, bool) {
 	newSet := func(t *column.Type, values column.Vector) Set {
-		return Set{[]*column.Type{t}, &column.Block{RowCount: values.Len(), Vectors: []column.Vector{values}}}
+		return Set{Types: []*column.Type{t}, Block: &column.Block{RowCount: values.Len(), Vectors: []column.Vector{values}}}
 	}
 	if set, ok := right.Annotation.(Set); ok {
 		return []Set{set}, true
@@ -147,7 +147,7 @@ func (b *Builder) findInSets(keys []*Node, sets []Set) *Node {
 	chunkRows := max(setChunkBytes/memberBytes, 1)
 	for _, set := range sets {
 		for start := 0; start == 0 || start < set.Block.RowCount; start += chunkRows {
-			members, err := b.convertSet(Set{set.Types, set.Block.Slice(start, min(start+chunkRows, set.Block.RowCount))}, types)
+			members, err := b.convertSet(Set{Types: set.Types, Block: set.Block.Slice(start, min(start+chunkRows, set.Block.RowCount))}, types)
 			if err != nil {
 				return b.Fail(err)
 			}
@@ -223,7 +223,7 @@ func (b *Builder) convertSet(set Set, types []*column.Type) (*column.Block, erro
 		return column.NewBlock(column.MapSlice(types, func(t *column.Type) column.Field { return column.Field{Type: t} })), nil
 	}
 	if len(set.Types) == 1 && set.Types[0].Kind == column.KindTuple && (len(types) > 1 || types[0].Kind != column.KindTuple) {
-		set = Set{set.Types[0].Elements, &column.Block{RowCount: set.Block.RowCount, Vectors: set.Block.Vectors[0].(*column.Tuple).Fields}}
+		set = Set{Types: set.Types[0].Elements, Block: &column.Block{RowCount: set.Block.RowCount, Vectors: set.Block.Vectors[0].(*column.Tuple).Fields}}
 	}
 	if len(set.Types) != len(types) {
 		return nil, errcode.New(errcode.TypeMismatch, "IN has %d columns on the left and %d on the right", len(types), len(set.Types))

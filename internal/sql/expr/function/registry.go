@@ -10,7 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 )
 
-type flags uint8
+type flags uint16
 
 const (
 	caseInsensitive       flags = 1 << iota // The name and the aliases match in any letter case.
@@ -21,6 +21,7 @@ const (
 	acceptsInterval
 	acceptsSet
 	needsFormatVersion4 // See NeedsFormatVersion4.
+	isInternal          // Only the planner calls it, so List omits it.
 )
 
 func getRequiredFlag(annotation any) flags {
@@ -80,6 +81,9 @@ func init() {
 				panic("function: duplicate definition of " + name)
 			}
 			definitionsByName[name] = &d
+			if d.flags&isInternal != 0 {
+				continue
+			}
 			info := Info{Name: name, CaseInsensitive: d.flags&caseInsensitive != 0}
 			if index > 0 {
 				info.AliasOf = d.name
@@ -101,7 +105,7 @@ func listDefinitions() []definition {
 		listCalendarFunctions(), listBucketFunctions(), listIntervalFunctions(), listTimeFunctions(), listRoundingFunctions(),
 		listMathFunctions(), listBitFunctions(), listHashFunctions(), listSearchFunctions(), listEnvironmentFunctions(),
 		listStringFunctions(), listEncodingFunctions(), listRegexpFunctions(), listURLFunctions(), listAddressFunctions(),
-		listArrayFunctions(), listArrayContentFunctions(), listMapFunctions(),
+		listArrayFunctions(), listArrayContentFunctions(), listMapFunctions(), listDictionaryFunctions(),
 		withFlags(needsFormatVersion4, slices.Concat(listJSONFunctions(), listSimpleJSONFunctions())),
 	)
 }

@@ -104,6 +104,8 @@ func findColumnUser(table *schema.Table, target schema.Column) string {
 		return "PARTITION BY"
 	case MentionsColumn(target.Name, table.TTL):
 		return "TTL"
+	case table.Replacing != nil && target.ID != 0 && (target.ID == table.Replacing.VersionID || target.ID == table.Replacing.IsDeletedID):
+		return "the engine"
 	}
 	for _, other := range table.Columns {
 		if other.ID != target.ID && MentionsColumn(target.Name, other.Expression) {

@@ -148,14 +148,18 @@ func (s *State) applyChange(change *Change) {
 			if before, after := previous.Definition, updated.Definition; before.TTL != "" && (before.TTL != after.TTL || before.TTLFunctionVersion != after.TTLFunctionVersion) {
 				updated.TTLReplacedAt = after.Version
 			}
-			delete(s.tables, GetName(previous.Definition))
+			if name := GetName(previous.Definition); name != GetName(updated.Definition) {
+				s.releaseName(previous)
+			}
+		}
+		if other := s.tables[GetName(updated.Definition)]; other != nil && other.Definition.UUID != updated.Definition.UUID {
+			s.releaseName(other) // The change also drops or renames it.
 		}
 		s.putTable(&updated)
 	}
 	for _, uuid := range change.DroppedTables {
 		if table := s.tablesByUUID[uuid]; table != nil {
-			s.recordDrop(GetName(table.Definition))
-			delete(s.tables, GetName(table.Definition))
+			s.releaseName(table)
 			delete(s.tablesByUUID, uuid)
 		}
 		s.tombstones = s.tombstones.add(uuid)
@@ -202,6 +206,14 @@ func (s *State) applyChange(change *Change) {
 				table.GenerationIDs = append(slices.Clip(table.GenerationIDs), change.GenerationID)
 			})
 		}
+	}
+}
+
+// releaseName removes the name of table, unless another table has taken it.
+func (s *State) releaseName(table *Table) {
+	if name := GetName(table.Definition); s.tables[name] == table {
+		s.recordDrop(name)
+		delete(s.tables, name)
 	}
 }
 

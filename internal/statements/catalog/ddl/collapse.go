@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,11 +18,15 @@ import (
 
 // isStoredEngine reports whether name is an engine of stored tables.
 func isStoredEngine(name string) bool {
-	return slices.Contains([]string{schema.MergeTree, schema.SummingMergeTree, schema.AggregatingMergeTree}, strings.TrimPrefix(name, schema.ReplicatedPrefix))
+	return slices.Contains([]string{schema.MergeTree, schema.SummingMergeTree, schema.AggregatingMergeTree, schema.ReplacingMergeTree}, strings.TrimPrefix(name, schema.ReplicatedPrefix))
 }
 
-// splitEngineArguments separates the list of columns that ends the arguments of SummingMergeTree, which is nil if it is absent.
-func splitEngineArguments(engine *sql.Function) (others []sql.Expression, summedNames []string) {
+// splitEngineArguments separates the columns that end the arguments of SummingMergeTree or ReplacingMergeTree.
+func splitEngineArguments(engine *sql.Function) (others []sql.Expression, columnNames []string) {
+	isName := func(argument sql.Expression) bool { _, ok := argument.(*sql.Identifier); return ok }
+	if first := slices.IndexFunc(engine.Arguments, isName); first >= 0 && strings.HasSuffix(engine.Name, schema.ReplacingMergeTree) {
+		return engine.Arguments[:first], column.MapSlice(engine.Arguments[first:], sql.ColumnName)
+	}
 	last := len(engine.Arguments) - 1
 	if last < 0 || !strings.HasSuffix(engine.Name, schema.SummingMergeTree) {
 		return engine.Arguments, nil
@@ -84,7 +89,7 @@ func (p *planner) checkCollapsing(table, previous *schema.Table) error {
 			return fmt.Errorf("column %q: %w", c.Name, err)
 		}
 	}
-	if err := markSummedColumns(table, previous); err != nil || !table.IsCollapsing() || previous.Columns == nil {
+	if err := cmp.Or(checkReplacing(table), markSummedColumns(table, previous)); err != nil || !table.IsCollapsing() || previous.Columns == nil {
 		return err
 	}
 	for _, c := range table.Columns {

@@ -48,9 +48,9 @@ func defineTable(statement *sql.CreateTable, source *schema.Table) (*schema.Tabl
 	engine := cmp.Or(statement.Engine, sql.NewCall(schema.MergeTree))
 	if !isStoredEngine(engine.Name) {
 		return nil, errcode.New(errcode.NotImplemented,
-			"the table engine %.100s is not supported; use MergeTree, SummingMergeTree or AggregatingMergeTree, each also as Replicated, or Distributed, Null or Kafka", engine.Name)
+			"the table engine %.100s is not supported; use MergeTree, ReplacingMergeTree, SummingMergeTree or AggregatingMergeTree, each also as Replicated, or Distributed, Null or Kafka", engine.Name)
 	}
-	arguments, _ := splitEngineArguments(engine)
+	arguments, columnNames := splitEngineArguments(engine)
 	if err := checkEngineArguments(engine.Name, arguments); err != nil {
 		return nil, err
 	}
@@ -80,7 +80,7 @@ func defineTable(statement *sql.CreateTable, source *schema.Table) (*schema.Tabl
 			return nil, err
 		}
 	}
-	if err := defineSettings(table, statement.TableSettings); err != nil {
+	if err := cmp.Or(defineSettings(table, statement.TableSettings), defineReplacing(table, columnNames)); err != nil {
 		return nil, err
 	}
 	return table, defineDeduplication(table, statement.Engine != nil)
@@ -277,7 +277,7 @@ func validateTable(table, previous *schema.Table) error {
 // validateEncoding checks that the stored form of table can be decoded.
 func validateEncoding(table *schema.Table) error {
 	for _, c := range table.Columns {
-		if _, err := column.ParseType(c.Type.String()); err != nil || containsNothing(c.Type) {
+		if _, err := column.ParseType(c.Type.String()); err != nil || containsNothing(c.Type) && table.NamedQuery == nil {
 			return errcode.New(errcode.IllegalColumn, "column %q: the type %s cannot be stored", c.Name, c.Type)
 		}
 	}

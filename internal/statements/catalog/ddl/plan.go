@@ -49,6 +49,8 @@ type planner struct {
 	change  Change
 	effects []string // One description for each part of change.
 	entry   Entry
+	// replaced is the table that CREATE OR REPLACE drops, or nil.
+	replaced *Table
 	// flushedRollups must have been archived since archivedVersions, which are those of AfterArchives.
 	flushedRollups                 []schema.Rollup
 	archivedVersions, checkedSeals map[string]uint64
@@ -74,7 +76,13 @@ func Plan(state *State, request Request) (Entry, error) {
 	case *sql.DropDatabase:
 		err = p.dropDatabase(statement)
 	case *sql.CreateTable:
-		err = p.createTable(statement)
+		err = p.createOrReplace(statement.Table, statement.OrReplace, func() error { return p.createTable(statement) })
+	case *PublishTable:
+		err = p.createOrReplace(statement.Table, statement.OrReplace, func() error { return p.publishTable(statement) })
+	case *sql.CreateNamedQuery:
+		err = p.createOrReplace(statement.Name, statement.OrReplace, func() error { return p.createNamedQuery(statement) })
+	case *sql.Rename:
+		err = p.renameTables(statement)
 	case *sql.CreateView:
 		err = p.createView(statement)
 	case *sql.DropTable:
@@ -155,8 +163,10 @@ func (p *planner) dropTables(statement *sql.DropTable) error {
 	for _, name := range statement.Tables {
 		table, err := p.state.GetTable(Qualify(name, p.Database))
 		switch {
-		case err == nil && statement.IsView && table.Definition.View == nil:
+		case err == nil && statement.IsView && table.Definition.View == nil && table.Definition.Engine != schema.ViewEngine:
 			return errcode.New(errcode.BadArguments, "%s is not a view; use DROP TABLE", GetName(table.Definition))
+		case err == nil && statement.IsDictionary && table.Definition.Engine != schema.DictionaryEngine:
+			return errcode.New(errcode.BadArguments, "%s is not a dictionary; use DROP TABLE", GetName(table.Definition))
 		case err == nil:
 			p.dropTable(table)
 		case !statement.IfExists:
@@ -201,7 +211,9 @@ func (p *planner) dropTable(table *Table) {
 
 // fenceTargets makes the remaining targets of the dropped Distributed tables refuse requests that were planned under those names.
 func (p *planner) fenceTargets() {
+	isVisited := map[sql.TableName]bool{}
 	for _, uuid := range p.change.DroppedTables {
+		p.fenceQuerySources(p.state.FindTableByUUID(uuid).Definition, isVisited)
 		target, err := p.state.Resolve(GetName(p.state.FindTableByUUID(uuid).Definition))
 		if err == nil {
 			p.fenceTable(target.UUID)
@@ -213,6 +225,15 @@ func (p *planner) fenceTargets() {
 // fenceTable makes a stored table refuse the requests that were planned before the change. It returns the table that the change
 // stores, or nil if it drops the table.
 func (p *planner) fenceTable(uuid string) *Table {
+	table := p.changeTable(uuid)
+	if table != nil {
+		table.Definition.FenceVersion = table.Definition.Version
+	}
+	return table
+}
+
+// changeTable returns the next version of a table, which the change stores, or nil if it drops the table.
+func (p *planner) changeTable(uuid string) *Table {
 	if slices.Contains(p.change.DroppedTables, uuid) {
 		return nil
 	}
@@ -221,20 +242,18 @@ func (p *planner) fenceTable(uuid string) *Table {
 		index = len(p.change.Tables)
 		p.putTable(p.editTable(uuid))
 	}
-	table := p.change.Tables[index]
-	table.Definition.FenceVersion = table.Definition.Version
-	return table
+	return p.change.Tables[index]
 }
 
 // checkNewName reports whether a CREATE statement has to create the qualified name.
 func (p *planner) checkNewName(name sql.TableName, ifNotExists bool) (isNew bool, err error) {
-	if name.Database == SystemDatabase {
-		return false, errcode.New(errcode.BadArguments, "tables cannot be created in the database %s", SystemDatabase)
-	}
-	if err := p.state.CheckDatabase(name.Database); err != nil {
+	if err := p.checkTableName(name); err != nil {
 		return false, err
 	}
 	existing := p.state.FindTable(name)
+	if existing == p.replaced {
+		existing = nil
+	}
 	if existing == nil || !existing.IsStored() || len(existing.UnstartedShards) > 0 {
 		p.awaitDrops(name)
 	}
@@ -244,8 +263,7 @@ func (p *planner) checkNewName(name sql.TableName, ifNotExists bool) (isNew bool
 		}
 		return false, ignoreIf(ifNotExists, errcode.New(errcode.TableAlreadyExists, "Table %s already exists", name))
 	}
-	err = validateName("table", name.Name)
-	return err == nil, err
+	return true, nil
 }
 
 func (p *planner) createTable(statement *sql.CreateTable) error {

@@ -42,7 +42,7 @@ func (p *planner) checkRemovalScope() error {
 	for _, name := range p.listRemovalTargets() {
 		name = Qualify(name, p.Database)
 		if distributed := p.state.findScopingTable(name); distributed != nil {
-			return errcode.New(errcode.BadArguments, "the statement would remove data of %s in all %d shards, and it is the target of the "+
+			return errcode.New(errcode.BadArguments, "the statement would remove or rename data of %s in all %d shards, and it is the target of the "+
 				"Distributed table %s: add ON CLUSTER '{cluster}' to confirm that, and run it once. No statement removes the data of one shard alone",
 				name, p.state.tables[name].Definition.ShardCount, GetName(distributed.Definition))
 		}
@@ -63,6 +63,14 @@ func (p *planner) listRemovalTargets() (names []sql.TableName) {
 		}
 	case *sql.DropTable:
 		names = statement.Tables
+	case *sql.Rename:
+		for _, pair := range statement.Pairs {
+			names = append(names, pair.From, pair.To)
+		}
+	case *sql.CreateTable, *PublishTable:
+		if p.replaced != nil {
+			names = append(names, GetName(p.replaced.Definition))
+		}
 	case *sql.Truncate:
 		names = append(names, statement.Table)
 	case *sql.AlterTable:

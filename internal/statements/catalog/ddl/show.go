@@ -65,6 +65,11 @@ func FormatCreateTable(table *schema.Table, oneLine bool) string {
 		lines = []string{"CREATE MATERIALIZED VIEW " + name, columns, view.TargetClause, "AS " + view.Query}
 	case view != nil:
 		lines = []string{"CREATE MATERIALIZED VIEW " + name + " " + view.TargetClause, columns, "AS " + view.Query}
+	case table.Engine == schema.ViewEngine:
+		lines = []string{"CREATE VIEW " + name, columns, "AS " + table.NamedQuery.Query}
+	case table.Engine == schema.DictionaryEngine:
+		keys := strings.Join(column.MapSlice(table.NamedQuery.KeyNames, sql.QuoteName), ", ")
+		lines = append([]string{"CREATE DICTIONARY " + name, columns, "PRIMARY KEY " + keys}, table.NamedQuery.Clauses...)
 	case definitions == nil:
 		lines = []string{"CREATE TABLE " + name, "ENGINE = " + FormatEngine(table, separator)}
 	default:
@@ -119,6 +124,9 @@ func FormatPrimaryKey(table *schema.Table) string {
 
 // FormatEngine returns the engine of table and its clauses, joined by separator.
 func FormatEngine(table *schema.Table, separator string) string {
+	if table.NamedQuery != nil {
+		return ""
+	}
 	orderBy := FormatKey(ListSortKey(table))
 	if orderBy == "" && table.ShardCount > 0 {
 		orderBy = "tuple()"

@@ -29,7 +29,7 @@ type Database struct {
 	Comment string `json:"comment,omitempty"`
 }
 
-// Table is a stored table, a Distributed table, an input table or a view.
+// Table is a stored table, a Distributed table, an input table, a view or a dictionary.
 type Table struct {
 	// Definition is the newest version. A Distributed table has only an identity, an Engine and a Comment,
 	// and the names and types of its declared columns until its target is created.
@@ -63,7 +63,7 @@ type Table struct {
 
 // IsStored reports whether the table has rows of its own.
 func (t *Table) IsStored() bool {
-	return t.Target == nil && t.Definition.View == nil && !t.Definition.IsInput()
+	return t.Target == nil && t.Definition.View == nil && t.Definition.NamedQuery == nil && !t.Definition.IsInput()
 }
 
 // HasGroup reports whether the table stores rows in shard.
@@ -209,6 +209,9 @@ func (s *State) Resolve(name sql.TableName) (*schema.Table, error) {
 	}
 	if table.Definition.IsInput() {
 		return nil, newInputTableError(table.Definition)
+	}
+	if table.Definition.NamedQuery != nil {
+		return nil, newNamedQueryError(table.Definition)
 	}
 	if table.Definition.View != nil {
 		return s.resolveView(table.Definition)

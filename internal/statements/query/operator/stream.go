@@ -86,6 +86,8 @@ func (e *Environment) AddData(name string, data plan.Data) {
 		e.Options.Constants[name] = expr.Constant{Type: data.Fields[0].Type, Value: data.Block.Vectors[0]}
 	case plan.SetData:
 		e.Options.Sets[name] = expr.Set{Types: listTypes(data.Fields), Block: data.Block}
+	case plan.DictionaryData:
+		e.Options.Sets[name] = expr.Set{Types: listTypes(data.Fields), Block: data.Block, Index: &expr.SetIndex{}}
 	}
 }
 

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -26,7 +27,7 @@ const (
 type Host interface {
 	// FindVirtualFields returns the columns of a virtual table, or nil if name is not one.
 	FindVirtualFields(name sql.TableName) []column.Field
-	// ResolveTable returns a stored table.
+	// ResolveTable returns a stored table, a plain view or a dictionary.
 	ResolveTable(ctx context.Context, name sql.TableName) (*schema.Table, error)
 	// Collect runs a subquery and returns all of its rows.
 	Collect(ctx context.Context, pipeline *Pipeline) (*column.Block, error)
@@ -46,6 +47,8 @@ type Options struct {
 	// ReadsInsertedRows plans the query of a materialized view, which sees the rows of its source as they are inserted.
 	ReadsInsertedRows bool
 	Archive           *ArchiveRead // Optional.
+	// NeedsOnlyTypes takes each dictionary and each subquery of IN as empty, so the plan must not run.
+	NeedsOnlyTypes bool
 
 	isStored bool // The keys and calls of an aggregation are those of stored states, so they stay as written.
 }
@@ -73,6 +76,10 @@ type analyzer struct {
 	// readsTable and usesProjection cover all pipelines that have been optimized.
 	readsTable, usesProjection bool
 	derivation                 *derivation // Nil outside the query of a materialized view.
+	// database qualifies names. It is that of the session, or of the innermost of viewDepth named queries.
+	database     string
+	viewDepth    int
+	dictionaries map[sql.TableName]*dictionary
 }
 
 func newAnalyzer(ctx context.Context, host Host, options Options, reservation expr.Reservation) *analyzer {
@@ -80,7 +87,7 @@ func newAnalyzer(ctx context.Context, host Host, options Options, reservation ex
 		ctx: ctx, host: host, options: options,
 		types: map[string]*column.Type{}, constants: map[string]bool{}, nodes: newNodeTable(), parameters: map[string]bound{},
 		constantColumns: map[string]bool{}, scalarTuples: map[sql.Expression]bool{},
-		reservation: reservation,
+		reservation: reservation, database: host.GetExpressionOptions().Database, dictionaries: map[sql.TableName]*dictionary{},
 	}
 }
 
@@ -319,27 +326,40 @@ func (a *analyzer) analyzeUnion(query *sql.Select, outer *withScope) (relation, 
 	if err != nil || len(query.UnionAll) == 0 {
 		return first, err
 	}
-	union := &Pipeline{Source: Source{Union: []*Pipeline{first.pipeline}}}
+	branches, operator := []*Pipeline{first.pipeline}, cmp.Or(string(query.Operator), "UNION ALL")
 	for _, branch := range query.UnionAll {
 		next, err := a.analyzeSelect(branch, &withScope{parent: scope, items: branch.With, settings: scope.settings})
 		if err != nil {
 			return relation{}, err
 		}
 		if len(next.names) != len(first.names) {
-			return relation{}, errcode.New(errcode.UnionAllResultStructuresMismatch, "a branch of UNION ALL has %d columns, expected %d", len(next.names), len(first.names))
+			return relation{}, errcode.New(errcode.UnionAllResultStructuresMismatch, "a branch of %s has %d columns, expected %d", operator, len(next.names), len(first.names))
 		}
-		union.Source.Union = append(union.Source.Union, next.pipeline)
+		branches = append(branches, next.pipeline)
 	}
+	fields := make([]column.Field, len(first.names))
 	for index, name := range first.names {
-		t, err := a.unifyBranches(union.Source.Union, index)
-		if err != nil {
-			return relation{}, fmt.Errorf("column %s of UNION ALL: %w", name, err)
+		if fields[index].Type, err = a.unifyBranches(branches, index); err != nil {
+			return relation{}, fmt.Errorf("column %s of %s: %w", name, operator, err)
 		}
-		field := column.Field{Name: a.newName(name, t), Type: t}
+		fields[index].Name = name
+	}
+	if query.Operator != "" {
+		pipeline, err := a.applySetOperator(query.Operator, branches, fields)
+		return relation{pipeline: pipeline, names: first.names}, err
+	}
+	return relation{pipeline: a.newUnion(branches, fields), names: first.names}, nil
+}
+
+// newUnion returns the rows of branches. Its columns have the types of fields, and similar names.
+func (a *analyzer) newUnion(branches []*Pipeline, fields []column.Field) *Pipeline {
+	union := &Pipeline{Source: Source{Union: branches}}
+	for _, field := range fields {
+		field.Name = a.newName(field.Name, field.Type)
 		union.Source.Columns = append(union.Source.Columns, SourceColumn{Field: field})
 		union.Output = append(union.Output, field.Name)
 	}
-	return relation{pipeline: union, names: first.names}, nil
+	return union
 }
 
 // unifyBranches converts output column index of every branch to a common type, and returns that type.

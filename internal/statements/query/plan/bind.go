@@ -292,6 +292,9 @@ func (b *binder) bindLambda(lambda *sql.Lambda) (bound, error) {
 var inOperators = map[string]string{"in": "in", "notIn": "notIn", "globalIn": "in", "globalNotIn": "notIn"}
 
 func (b *binder) bindCall(call *sql.Function) (bound, error) {
+	if kind, isLookup := findLookupKind(call.Name); isLookup {
+		return b.bindLookup(call, kind)
+	}
 	resolved := &sql.Function{Name: call.Name}
 	arguments, err := b.bindArguments(call)
 	if err != nil {

@@ -10,7 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql"
 )
 
-// No merge combines the rows of a SummingMergeTree or an AggregatingMergeTree, because the identity of a part counts its rows. A query
+// No merge combines the rows of a table that IsCollapsing, because the identity of a part counts its rows. A query
 // sees them as if each partition had been merged completely, or with FINAL all partitions together.
 
 // collapse describes the first steps of a pipeline, which combine the rows with equal keys.
@@ -37,13 +37,16 @@ func (a *analyzer) bindStoredExpression(text string, columns []scopeColumn) (sql
 func (a *analyzer) addCollapse(pipeline *Pipeline, table *schema.Table, columns []scopeColumn, isFinal bool) error {
 	if !table.IsCollapsing() {
 		if isFinal {
-			return errcode.New(errcode.IllegalFinal, "FINAL needs a SummingMergeTree or an AggregatingMergeTree, and %s has the engine %s", table.Name, table.GetEngineFamily())
+			return errcode.New(errcode.IllegalFinal, "FINAL needs a ReplacingMergeTree, a SummingMergeTree or an AggregatingMergeTree, and %s has the engine %s", table.Name, table.GetEngineFamily())
 		}
 		return nil
 	}
 	keys, err := a.addCollapseKeys(pipeline, table, columns, isFinal)
 	if err != nil {
 		return err
+	}
+	if table.Replacing != nil {
+		return a.addReplacement(pipeline, table, columns, keys, isFinal)
 	}
 	step, description := &Aggregate{Keys: keys}, &collapse{functions: map[string]string{}}
 	var results, sums []sql.Expression

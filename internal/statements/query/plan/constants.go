@@ -117,6 +117,10 @@ func (b *binder) bindSubquery(query *sql.Select, rowLimit uint64, newValue func(
 
 // collectSubquery runs query, and reads at most rowLimit of its rows.
 func (b *binder) collectSubquery(query *sql.Select, rowLimit uint64) (data Data, err error) {
+	if needsOnlyTypes := b.options.NeedsOnlyTypes; rowLimit != unlimitedRows { // The value of a constant can decide a type.
+		b.options.NeedsOnlyTypes = false
+		defer func() { b.options.NeedsOnlyTypes = needsOnlyTypes }()
+	}
 	result, err := b.analyzeSubquery(query, b.getSubqueryScope(), false)
 	if err != nil {
 		return Data{}, err
@@ -127,8 +131,15 @@ func (b *binder) collectSubquery(query *sql.Select, rowLimit uint64) (data Data,
 		result.pipeline.addStep(Step{Distinct: &Distinct{Keys: result.pipeline.Output}})
 	}
 	data.Fields = b.getFields(result)
-	data.Block, err = b.host.Collect(b.ctx, b.optimizePipeline(result.pipeline))
+	data.Block, err = b.collectRows(result)
 	return data, err
+}
+
+func (a *analyzer) collectRows(r relation) (*column.Block, error) {
+	if a.options.NeedsOnlyTypes {
+		return column.NewBlock(a.getFields(r)), nil
+	}
+	return a.host.Collect(a.ctx, a.optimizePipeline(r.pipeline))
 }
 
 // getSubqueryScope returns the WITH items that a subquery sees: all but those that it is a part of.
@@ -265,6 +276,17 @@ func (a *analyzer) evaluateNumber(e sql.Expression, clause string) (float64, err
 		return 0, err
 	}
 	return value.(*column.Fixed[float64]).Values[0], nil
+}
+
+func (a *analyzer) evaluateString(e sql.Expression, clause string) (string, error) {
+	constant, err := a.evaluateConstant(e, clause)
+	if err != nil {
+		return "", err
+	}
+	if constant.Type.Kind != column.KindString {
+		return "", errcode.New(errcode.BadArguments, "%s has type %s, expected a String", clause, constant.Type)
+	}
+	return string(constant.Value.(column.StringVector).Get(0)), nil
 }
 
 // evaluateCount returns the value of e, which is unresolved, as a row count. An absent e gives defaultCount.

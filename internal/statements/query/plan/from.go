@@ -24,7 +24,7 @@ func (b *binder) analyzeSource(source *sql.TableSource) (*Pipeline, []scopeColum
 	}
 	table, query, scope := &scopeTable{alias: source.Alias, name: source.Table, isFinal: source.IsFinal}, source.Select, b.with
 	b.tables = append(b.tables, table)
-	if source.Function != nil {
+	if query = cmp.Or(query, findViewArgument(source.Function)); source.Function != nil && query == nil {
 		return b.analyzeTableFunction(source.Function, table)
 	}
 	if query == nil && source.Table.Database == "" {
@@ -52,6 +52,16 @@ func (b *binder) analyzeSource(source *sql.TableSource) (*Pipeline, []scopeColum
 	}
 	b.markShadowedColumns(result, columns)
 	return result.pipeline, columns, nil
+}
+
+// findViewArgument returns the query of the table function view(SELECT ...), or nil.
+func findViewArgument(call *sql.Function) *sql.Select {
+	if call != nil && strings.EqualFold(call.Name, "view") && len(call.Arguments) == 1 {
+		if subquery, ok := call.Arguments[0].(*sql.Subquery); ok {
+			return subquery.Select
+		}
+	}
+	return nil
 }
 
 // markShadowedColumns applies ClickHouse's rule for a name that a subquery gives to different columns, as in SELECT *, 1 AS x:
@@ -104,7 +114,7 @@ func (b *binder) analyzeTable(table *scopeTable, scope Scope) (*Pipeline, []scop
 	if b.derivation != nil {
 		return b.analyzeViewSource(table)
 	}
-	table.name.Database = cmp.Or(table.name.Database, b.host.GetExpressionOptions().Database)
+	table.name.Database = cmp.Or(table.name.Database, b.database)
 	if table.name.Database == "system" && (table.name.Name == "numbers" || table.name.Name == "numbers_mt") {
 		return b.analyzeNumbers(table, &Numbers{Count: unlimitedRows})
 	}
@@ -118,6 +128,9 @@ func (b *binder) analyzeTable(table *scopeTable, scope Scope) (*Pipeline, []scop
 	stored, err := b.host.ResolveTable(b.ctx, table.name)
 	if err != nil {
 		return nil, nil, err
+	}
+	if stored.NamedQuery != nil {
+		return b.analyzeNamedQuery(table, stored, scope)
 	}
 	if check := b.options.CheckUnscopedRead; check != nil && scope == ThisNode && b.with.settings.ReadScope == settings.ReadScopeAuto {
 		if err := check(table.name); err != nil {

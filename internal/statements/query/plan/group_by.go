@@ -140,14 +140,25 @@ func (p *Pipeline) readsSeveralNodes() bool {
 // describeCall describes a call whose arguments are materialized. The result has no Name yet.
 func (s *selectAnalyzer) describeCall(call *sql.Function) (AggregateCall, error) {
 	resolved := AggregateCall{Function: call.Name, Arguments: s.getComputedNames(call.Arguments)}
-	for _, parameter := range call.Parameters {
-		number, err := s.evaluateNumber(parameter, "a parameter of "+call.Name)
+	for index := range call.Parameters {
+		number, err := s.evaluateParameter(call, index)
 		if err != nil {
 			return resolved, err
 		}
 		resolved.Parameters = append(resolved.Parameters, number)
 	}
 	return resolved, nil
+}
+
+func (a *analyzer) evaluateParameter(call *sql.Function, index int) (float64, error) {
+	if !aggregate.IsModeParameter(call.Name, index) {
+		return a.evaluateNumber(call.Parameters[index], "a parameter of "+call.Name)
+	}
+	mode, err := a.evaluateString(call.Parameters[index], "a mode of "+call.Name)
+	if err != nil {
+		return 0, err
+	}
+	return aggregate.ParseMode(call.Name, mode)
 }
 
 func (s *selectAnalyzer) getComputedNames(expressions []sql.Expression) []string {

@@ -14,6 +14,7 @@ import (
 // the columns that nothing uses and sets the Output of each step. It changes and returns pipeline.
 func (a *analyzer) optimizePipeline(pipeline *Pipeline) *Pipeline {
 	omitCollapse(pipeline)
+	a.shortenReplacement(pipeline)
 	a.pushFilters(pipeline)
 	a.pushAggregation(pipeline)
 	deferColumns(pipeline)

@@ -55,8 +55,9 @@ type Source struct {
 	// Projection, if not nil, can answer the first aggregation of the steps.
 	Projection *ProjectionRead `cbor:",omitempty"`
 
-	isTargetOfViews bool      // Union has the stored and the derived rows of one table.
-	collapse        *collapse // Set if optimizePipeline may remove those steps.
+	isTargetOfViews bool         // Union has the stored and the derived rows of one table.
+	collapse        *collapse    // Set if optimizePipeline may remove those steps.
+	replacement     *replacement // Set until optimizePipeline has shortened it.
 }
 
 // Scope says which nodes read a source.
@@ -230,10 +231,11 @@ type DataKind uint8
 
 // The data kinds.
 const (
-	ConstantData DataKind = iota // A parameter or a scalar subquery: one column with one row.
-	SetData                      // The right side of IN.
-	JoinData                     // The right side of a join.
-	FallbackData                 // The rows of a Fallback. The columns that it lacks have default values.
+	ConstantData   DataKind = iota // A parameter or a scalar subquery: one column with one row.
+	SetData                        // The right side of IN.
+	JoinData                       // The right side of a join.
+	FallbackData                   // The rows of a Fallback. The columns that it lacks have default values.
+	DictionaryData                 // See function.DictionaryRow.
 )
 
 // Statement is an analyzed SELECT.

@@ -30,6 +30,9 @@ func CheckRollup(rollup schema.Rollup, source, target *schema.Table) (canFail bo
 	}
 	pipeline, viewSteps := result.pipeline, result.pipeline.Steps
 	functions, err := a.traceAggregates(pipeline)
+	if functions != nil && target.Replacing != nil {
+		return false, refuseView("cannot aggregate into a ReplacingMergeTree, whose rows would depend on how the rows are divided into inserts")
+	}
 	for index := 0; index < len(result.names) && err == nil; index++ {
 		name := pipeline.Output[index]
 		err = checkStoredAggregate(functions[name], a.types[name], target, target.FindColumn(result.names[index]))

@@ -8,10 +8,14 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 )
 
-// TestRollupStatements compares the results of testdata/rollups.sql on three shards, through a different node each time.
-func TestRollupStatements(t *testing.T) {
+func TestRollupStatements(t *testing.T) { compareScript(t, "rollups.sql") }
+
+func TestReportStatements(t *testing.T) { compareScript(t, "reports.sql") }
+
+// compareScript compares the results of a file of testdata on three shards, through a different node each time.
+func compareScript(t *testing.T, name string) {
 	engine, cluster := startReference(t), clustertest.Start(t, localcluster.Options{Shards: 3})
-	for index, statement := range readStatements(t, "rollups.sql") {
+	for index, statement := range readStatements(t, name) {
 		expected, expectedErr := engine.Execute(statement, resultFormat)
 		actual, err := cluster.Nodes[index%len(cluster.Nodes)].ExecuteWithRetries(t, client.Request{Query: statement, Format: resultFormat})
 		if difference := describeDifference(string(actual.Body), string(expected.Output), floatTolerance); err != nil || expectedErr != nil || difference != "" {

@@ -1,0 +1,87 @@
+-- Tasks of an advertising platform. The comments after a query are its TabSeparated result in ClickHouse 26.7.
+-- A statement ends with a semicolon at the end of a line.
+
+-- section: campaigns
+-- Campaigns change in another database, and arrive as versions, possibly out of order.
+DROP DATABASE IF EXISTS dimensions;
+CREATE DATABASE dimensions;
+CREATE TABLE dimensions.campaigns (campaign_id UInt64, name String, budget Decimal(12, 2), version UInt32, is_deleted UInt8)
+ENGINE = ReplacingMergeTree(version, is_deleted) ORDER BY campaign_id;
+INSERT INTO dimensions.campaigns VALUES (7, 'spring', 100, 1, 0), (8, 'trial', 10, 1, 0);
+INSERT INTO dimensions.campaigns VALUES (7, 'spring sale', 300, 3, 0), (8, 'trial', 10, 2, 1);
+INSERT INTO dimensions.campaigns VALUES (7, 'spring', 200, 2, 0);
+SELECT campaign_id, name, budget FROM dimensions.campaigns FINAL ORDER BY campaign_id;
+-- expected:
+--   7	spring sale	300
+CREATE VIEW dimensions.current_campaigns AS SELECT campaign_id, name FROM dimensions.campaigns FINAL;
+CREATE DICTIONARY dimensions.campaign_names (campaign_id UInt64, name String DEFAULT 'unknown') PRIMARY KEY campaign_id
+SOURCE(CLICKHOUSE(DB 'dimensions' TABLE 'current_campaigns')) LAYOUT(HASHED()) LIFETIME(300);
+SELECT number AS campaign_id, dictGet('dimensions.campaign_names', 'name', campaign_id) FROM numbers(7, 2) ORDER BY campaign_id;
+-- expected:
+--   7	spring sale
+--   8	unknown
+INSERT INTO dimensions.campaigns VALUES (7, 'summer sale', 300, 4, 0);
+SYSTEM RELOAD DICTIONARY dimensions.campaign_names;
+SELECT dictGet('dimensions.campaign_names', 'name', toUInt64(7));
+-- expected:
+--   summer sale
+DROP DATABASE dimensions;
+
+-- section: attribution
+DROP DATABASE IF EXISTS attribution;
+CREATE DATABASE attribution;
+CREATE TABLE attribution.events (event_time DateTime('UTC'), user_id UInt64, event_type String, campaign_id UInt32, revenue Decimal(12, 2))
+ENGINE = MergeTree ORDER BY (user_id, event_time);
+INSERT INTO attribution.events VALUES
+    ('2027-03-01 09:00:00', 1, 'impression', 7, 0), ('2027-03-01 09:01:00', 1, 'click', 7, 0), ('2027-03-01 09:20:00', 1, 'click', 8, 0),
+    ('2027-03-01 09:30:00', 1, 'purchase', 0, 40), ('2027-03-01 12:00:00', 1, 'click', 9, 0), ('2027-03-01 09:00:00', 2, 'impression', 7, 0),
+    ('2027-03-01 09:05:00', 2, 'click', 7, 0), ('2027-03-03 09:00:00', 2, 'purchase', 0, 15.5), ('2027-03-02 09:00:00', 3, 'purchase', 0, 8);
+-- The last click before a purchase gets its revenue. Campaign 0 is unattributed.
+SELECT clicks.campaign_id, sum(purchases.revenue)
+FROM (SELECT * FROM attribution.events WHERE event_type = 'purchase') AS purchases
+ASOF LEFT JOIN (SELECT * FROM attribution.events WHERE event_type = 'click') AS clicks
+    ON purchases.user_id = clicks.user_id AND purchases.event_time >= clicks.event_time
+GROUP BY clicks.campaign_id ORDER BY clicks.campaign_id;
+-- expected:
+--   0	8
+--   7	15.5
+--   8	40
+SELECT user_id, windowFunnel(3600)(event_time, event_type = 'impression', event_type = 'click', event_type = 'purchase')
+FROM attribution.events GROUP BY user_id ORDER BY user_id;
+-- expected:
+--   1	3
+--   2	2
+--   3	0
+SELECT campaign_id, row_number() OVER clicks, lagInFrame(campaign_id) OVER clicks FROM attribution.events
+WHERE event_type = 'click' AND user_id = 1 WINDOW clicks AS (PARTITION BY user_id ORDER BY event_time) ORDER BY event_time;
+-- expected:
+--   7	1	0
+--   8	2	7
+--   9	3	8
+DROP DATABASE attribution;
+
+-- section: invoices
+DROP DATABASE IF EXISTS billing;
+CREATE DATABASE billing;
+CREATE TABLE billing.spend (day Date, advertiser_id UInt32, campaign_id UInt32, amount Decimal(12, 2)) ENGINE = MergeTree ORDER BY (advertiser_id, day);
+INSERT INTO billing.spend VALUES ('2027-03-01', 1, 7, 60.25), ('2027-03-02', 1, 7, 50), ('2027-03-02', 1, 8, 9.75), ('2027-03-01', 2, 9, 5);
+-- Lines, subtotals and the total.
+SELECT advertiser_id, campaign_id, grouping(advertiser_id, campaign_id) AS level, sum(amount) FROM billing.spend
+GROUP BY ROLLUP(advertiser_id, campaign_id) ORDER BY level, advertiser_id, campaign_id;
+-- expected:
+--   1	7	0	110.25
+--   1	8	0	9.75
+--   2	9	0	5
+--   1	0	1	120
+--   2	0	1	5
+--   0	0	3	125
+-- The days on which a campaign is above a budget of 100.
+SELECT campaign_id, day, sum(amount) OVER (PARTITION BY campaign_id ORDER BY day) AS running_total FROM billing.spend
+QUALIFY running_total > 100 ORDER BY campaign_id, day;
+-- expected:
+--   7	2027-03-02	110.25
+-- Campaigns that have stopped spending.
+SELECT campaign_id FROM billing.spend WHERE day = '2027-03-01' EXCEPT SELECT campaign_id FROM billing.spend WHERE day = '2027-03-02';
+-- expected:
+--   9
+DROP DATABASE billing;
