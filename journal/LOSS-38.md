@@ -25,10 +25,14 @@ A further test found that the numbers which [WRONG-14](WRONG-14.md) corrected, s
 **Test.** `TestComputedValueOutsideItsTypeIsRefusedOrExported`.
 `TestTextExportOfDefaultOutsideItsTypeLoads` and `TestRetryOfTextOutsideTypeOfDroppedColumnIsDuplicate` cover text.
 
-**Open sibling.** Without that scan, `ADD COLUMN x Enum8('a' = 1) DEFAULT n` is also accepted beside a row whose `n` is 2. Reads of `x` and exports then fail:
-`TestExpectedFailureAddedDefaultFailsForOlderRow`.
+**A sibling.** Without that scan, `ADD COLUMN x Enum8('a' = 1) DEFAULT n` was also accepted beside a row whose `n` is 2. Reads of `x` and exports then failed.
 ClickHouse 26.7 accepts that statement too, and fails the read.
 
 **A failed attempt** refused each added default whose expression can fail. It refused `price * quantity` of a decimal, `toUInt8(text)` and `intDiv(10, n)` on a table
 whose rows were all valid. It still accepted the `Enum8`, which fails in the conversion; covering that would refuse more. Whether a default fails depends on the rows,
 so no check of the definition alone is exact.
+
+**The scan** was built later, without stopping inserts. If an added default reads a column, the statement first runs one query that computes it for every row
+(`TestAddedDefaultThatFailsForStoredRowIsRefused`). It refuses nothing valid, and costs a read of those columns. It cannot see rows that are detached, arrive during the query,
+or return later: `TestExpectedFailureAddedDefaultFailsForDetachedRow`. Closing that needs a seal of the table and a check in every attach, salvage and load, which is out of
+proportion to a read that fails with its cause.

@@ -32,6 +32,10 @@ out of every live insert. Inserts without a token, and `INSERT ... SELECT`, keep
 ## Costs
 
 - An entry and a block ID record grow by 10 bytes for each insert. A part does not grow.
-- Two records with different seeds match by XXH3 alone. That needs a record from before finalization or from a lost catalog key, and then either a failed
-  lookup, or a salvage or a backup that returns it after the token was used again. One string that serves both as
-  `insert_fallback_token` under deduplication by content and as `insert_deduplication_token` has two seeds too. A retry is then still a duplicate, but so is a constructed collision.
+- Digests under different seeds cannot be compared. That needs a record from before finalization or from a lost catalog key, and then either a failed
+  lookup, or a salvage or a backup that returns it after the token was used again. At first such records matched by XXH3 alone, which undid LOSS-25 for them.
+  Now they never match. A client's attempt gets the retryable `ErrOtherSeed`, and its node then looks up every seed of that table. A salvage holds the insert as a conflict.
+  Hashing again inside the attempt was rejected as above.
+- An `insert_fallback_token` keeps SHA-256, because an attempt under deduplication by content looks for its record, and has no field for a seed.
+
+`TestCollisionUnderOtherSeedIsNoDuplicate` has a constructed collision against a record without a seed.

@@ -15,14 +15,15 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
+// makeCollision returns inserts with one XXH3 hash for each sum of first and second. Rows 0 and 16 are words of XXH3's secret, so that hash covers only the sum of rows 1 and 17.
+func makeCollision(first, second int, token string) client.Request {
+	values := [64]int{0: 0x396CFEB8, 1: first, 16: 0x2C81017C, 17: second}
+	return client.Request{Query: "INSERT INTO t FORMAT CSV\n" + strings.ReplaceAll(strings.Trim(fmt.Sprint(values), "[]"), " ", "\n"), Token: token}
+}
+
 func TestConstructedHashCollisionIsNoDuplicate(t *testing.T) {
 	t.Parallel()
 	nodes := clustertest.Start(t, localcluster.Options{}).Nodes
-	// Rows 0 and 16 are words of XXH3's secret, so that hash covers only the sum of rows 1 and 17.
-	makeCollision := func(first, second int, token string) client.Request {
-		values := [64]int{0: 0x396CFEB8, 1: first, 16: 0x2C81017C, 17: second}
-		return client.Request{Query: "INSERT INTO t FORMAT CSV\n" + strings.ReplaceAll(strings.Trim(fmt.Sprint(values), "[]"), " ", "\n"), Token: token}
-	}
 	replaceTable(t, nodes[0], "(a UInt32) ORDER BY a")
 	requests := []client.Request{makeCollision(100, 900, ""), makeCollision(400, 600, ""), makeCollision(100, 900, "token")}
 	for _, node := range nodes {
@@ -141,4 +142,20 @@ func TestTokenConflictsAlthoughDroppedTypeEquatesValues(t *testing.T) {
 		checkRefusal(t, node, makeRequest("later", "CSV", c.second), errcode.IncorrectData, "other values")
 		checkDuplicates(t, node, []client.Request{earlier, later, makeRequest("later", "TSV", c.first)})
 	}
+}
+
+func TestCollisionUnderOtherSeedIsNoDuplicate(t *testing.T) {
+	t.Parallel()
+	nodes := clustertest.Start(t, localcluster.Options{}).Nodes
+	replaceTable(t, nodes[0], "(a UInt32) ORDER BY a")
+	for index, node := range nodes {
+		// The record of a fallback token has no seed, and a first attempt in a new table looks for none. Its retry does.
+		token := fmt.Sprint("token", index)
+		first := makeCollision(100, 900, "")
+		first.Settings = map[string]string{"insert_fallback_token": token, "insert_deduplicate": "0"}
+		node.MustExecuteWithRetries(t, first)
+		checkRefusal(t, node, makeCollision(400, 600, token), errcode.IncorrectData, "other values")
+		checkDuplicates(t, node, []client.Request{makeCollision(100, 900, token)})
+	}
+	checkRowCount(t, nodes[0], "first attempts", 64*len(nodes))
 }

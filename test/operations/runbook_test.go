@@ -127,7 +127,9 @@ var scenarios = map[string]func(f *fixture, run func(expectedTexts ...string)){
 	"A merge keeps failing": func(f *fixture, run func(...string)) {
 		f.Nodes[0].Query(f.t, "SYSTEM STOP MERGES "+table)
 		f.insertBatches(2)
+		f.Nodes[0].Query(f.t, "ALTER TABLE "+table+" DETACH PARTITION "+evenPartition)
 		f.Nodes[0].Query(f.t, "ALTER TABLE "+table+" ADD COLUMN ratio UInt64 DEFAULT intDiv(1, id)") // It fails in the even partition.
+		f.Nodes[0].Query(f.t, "ALTER TABLE "+table+" ATTACH PARTITION "+evenPartition)
 		f.Nodes[0].Query(f.t, "SYSTEM START MERGES "+table)
 		_, err := f.Nodes[0].Execute(f.t, client.Request{Query: "OPTIMIZE TABLE " + table + " PARTITION " + evenPartition + " FINAL"})
 		require.Contains(f.t, fmt.Sprint(err), "a merge of shard 1 of table "+table)

@@ -38,3 +38,24 @@ func TestAddedColumnWithUnevenSizesIsRead(t *testing.T) {
 		"ALTER TABLE t ADD COLUMN IF NOT EXISTS long String DEFAULT repeat('xxxxxxxxxx', if(id < 16, 0, 3500)), ADD COLUMN IF NOT EXISTS size UInt64 DEFAULT length(long)")
 	expectResult(t, node, "SELECT countIf(size = 35000) FROM t", "8176")
 }
+
+func TestAddedDefaultThatFailsForStoredRowIsRefused(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes[0]
+	runStatements(t, node, "CREATE TABLE t (n UInt8, text String) ORDER BY n",
+		"INSERT INTO t SETTINGS insert_shard_id = 1 VALUES (1, '1')", "INSERT INTO t SETTINGS insert_shard_id = 2 VALUES (1, '1'), (2, 'x'), (1, '3')")
+	for commands, expectedCode := range map[string]errcode.Code{
+		"ADD COLUMN x Enum8('a' = 1) DEFAULT n":                               errcode.CannotConvertType,
+		"ADD COLUMN x Array(Enum8('a' = 1)) MATERIALIZED [n]":                 errcode.CannotConvertType,
+		"ADD COLUMN x DEFAULT intDiv(1, n - 2)":                               errcode.IllegalDivision,
+		"ADD COLUMN y UInt8, ADD COLUMN x UInt8 DEFAULT intDiv(1, y + n - 2)": errcode.IllegalDivision,
+		"ADD COLUMN y Int8 DEFAULT n - 2, ADD COLUMN x Int8 DEFAULT 1 % y":    errcode.IllegalDivision,
+		"DROP COLUMN text, ADD COLUMN text Int8 DEFAULT 1 % (n - 2)":          errcode.IllegalDivision,
+	} {
+		expectError(t, node, "ALTER TABLE t "+commands, expectedCode, "no column was added")
+	}
+	runStatements(t, node, "ALTER TABLE t ADD COLUMN x Enum8('a' = 1, 'b' = 2) DEFAULT n, ADD COLUMN IF NOT EXISTS text UInt8 DEFAULT intDiv(1, n - 2), "+
+		"ADD COLUMN hour String DEFAULT '2027030410', ADD COLUMN time DateTime('UTC') DEFAULT parseDateTimeBestEffort(concat(hour, '0000')), "+
+		"ADD COLUMN pairs Map(String, Tuple(UInt8, Nullable(String))) DEFAULT map(text, (n, text))")
+	expectResult(t, node, "SELECT * FROM t WHERE n = 2", "2 x b 2027030410 2027-03-04 10:00:00 {'x':(2,'x')}")
+}

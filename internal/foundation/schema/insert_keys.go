@@ -24,10 +24,15 @@ type InsertKeys struct {
 	DigestSeed uint64 `cbor:"5,keyasint,omitempty"`
 }
 
-// HasOtherDigests reports whether the digests prove that two inserts have neither the same values nor the same input.
+// HasOtherSeed reports whether both inserts have digests, which cannot be compared.
+func (k InsertKeys) HasOtherSeed(other InsertKeys) bool {
+	return k.DigestSeed != other.DigestSeed && k.ValueDigest != Digest{} && other.ValueDigest != Digest{}
+}
+
+// HasOtherDigests reports whether both inserts have digests, and those confirm neither the same values nor the same input.
 func (k InsertKeys) HasOtherDigests(other InsertKeys) bool {
-	if k.DigestSeed != other.DigestSeed {
-		return false
+	if k.HasOtherSeed(other) {
+		return true
 	}
 	hasSameInput := k.InputDigest == other.InputDigest && k.InputDigest != Digest{}
 	if k.InputDigest != other.InputDigest && keyID(k.InputDigest[:]) == keyID(other.InputDigest[:]) {

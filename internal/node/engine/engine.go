@@ -185,6 +185,9 @@ func (x *execution) execute(ctx context.Context, statement sql.Statement) error 
 		if node.Commands[0].Kind.IsForStreams() {
 			return x.alterStreams(ctx, node)
 		}
+		if err := x.checkAddedDefaults(ctx, node); err != nil {
+			return err
+		}
 	}
 	err := x.changeCatalog(ctx, statement)
 	if x.logRemovals(statement, err); err != nil {

@@ -23,7 +23,7 @@ func DecideAt(state *manifest.Manifest, nowSeconds uint64, block manifest.Block,
 		match = matchUniqueID(state, block, indexed, pending)
 	}
 	if match.Refusal != 0 {
-		return manifest.Verdict{Kind: match.Refusal}, nil
+		return manifest.Verdict{Kind: match.Refusal, HasOtherSeed: match.HasOtherSeed}, nil
 	}
 	saved := manifest.ListWrittenPartitions(match.Live)
 	verdict := manifest.Verdict{Kind: compareRows(block, match.Live, saved), Generation: match.Generation, OriginID: match.OriginID}
@@ -68,7 +68,7 @@ func matchUniqueID(state *manifest.Manifest, block manifest.Block, indexed, pend
 	hasOtherGeneration := func(write manifest.BlockWrite) bool { return write.Generation != block.Generation }
 	live := slices.DeleteFunc(append(state.ListLiveWrites(indexed), pending...), hasOtherGeneration)
 	if slices.ContainsFunc(live, func(write manifest.BlockWrite) bool { return !write.HasContentOf(block.BlockIdentity) }) {
-		return manifest.Match{Refusal: manifest.ConflictBlock}
+		return manifest.Match{Refusal: manifest.ConflictBlock, HasOtherSeed: live[len(live)-1].MayHaveContentOf(block.BlockIdentity)}
 	}
 	return manifest.Match{Generation: block.Generation, Live: live, Attempts: slices.DeleteFunc(slices.Clone(indexed), hasOtherGeneration)}
 }

@@ -50,6 +50,7 @@ const (
 	Moved                   // See manifest.MovedBlock.
 	Ambiguous               // See manifest.AmbiguousBlock.
 	RefusedRange            // See Result.Range.
+	OtherSeed               // See manifest.Verdict.HasOtherSeed.
 )
 
 // Result is the outcome of one block.
@@ -142,6 +143,8 @@ func (i *Insertion) CreateCommit(grant replication.Reply, parts []Part) *replica
 				manifest.InsertedBlock{ID: block.ID, BlockIdentity: block.BlockIdentity, Parts: partIndexes[offset], BlockOrigin: block.GetOrigin()})
 		case verdict.Kind == manifest.RefusedRange:
 			i.results[offset] = Result{Kind: RefusedRange, Range: verdict.Range, MayBeWritten: i.mayBeWritten[offset] && !verdict.Range.IsFinal()}
+		case verdict.HasOtherSeed:
+			i.results[offset].Kind = OtherSeed
 		case verdict.Kind == manifest.ConflictBlock:
 			i.results[offset].Kind = Conflict
 		case verdict.Kind == manifest.MovedBlock:
@@ -180,6 +183,8 @@ func (i *Insertion) GetResult(index int) Result {
 		result = Result{Kind: RefusedRange, Range: manifest.RangeRefusal{Cause: manifest.UndecidedRange}}
 	case result.Kind == Ambiguous: // The blocks can differ in StatementID.
 		result.Kind = Undecided
+	case result.Kind == OtherSeed || i.blocks[index].MayHaveContentOf(i.reserve.Blocks[offset].BlockIdentity):
+		result = Result{Kind: Undecided}
 	case isEqual && result.Kind == Moved:
 		result.Kind = Undecided
 	case isEqual:

@@ -31,8 +31,16 @@ type BlockIdentity struct {
 
 // HasContentOf reports whether two inserts with one block ID have the same values, or the same input.
 func (b BlockIdentity) HasContentOf(other BlockIdentity) bool {
-	hasEqualHash := b.ContentHash.HasValuesOf(other.ContentHash) || b.ContentHash.HasInputOf(other.ContentHash) || b.HasAlias || other.HasAlias
-	return hasEqualHash && !b.Keys.HasOtherDigests(other.Keys)
+	return b.hasHashOf(other) && !b.Keys.HasOtherDigests(other.Keys)
+}
+
+// MayHaveContentOf reports whether HasContentOf is false only because the digests have different seeds.
+func (b BlockIdentity) MayHaveContentOf(other BlockIdentity) bool {
+	return b.hasHashOf(other) && b.Keys.HasOtherSeed(other.Keys)
+}
+
+func (b BlockIdentity) hasHashOf(other BlockIdentity) bool {
+	return b.ContentHash.HasValuesOf(other.ContentHash) || b.ContentHash.HasInputOf(other.ContentHash) || b.HasAlias || other.HasAlias
 }
 
 // HasMovedFrom reports whether a default such as now() can have put a row in another partition than written has it in.
@@ -196,11 +204,12 @@ func (e *Entry) GetBlockWrites(clock InsertClock) []BlockWrite {
 
 // Match holds those records about the IDs of a block that belong to its insert.
 type Match struct {
-	Refusal    VerdictKind // ConflictBlock or AmbiguousBlock, in which case the other fields are zero. Otherwise 0.
-	Generation uint32      // See Verdict.
-	OriginID   uint64
-	Live       []BlockWrite // Without the partitions whose rows are removed.
-	Attempts   []BlockWrite // As they are indexed, whatever became of their rows.
+	Refusal      VerdictKind // ConflictBlock or AmbiguousBlock, in which case the other fields are zero. Otherwise 0.
+	HasOtherSeed bool        // See Verdict. It accompanies a Refusal.
+	Generation   uint32      // See Verdict.
+	OriginID     uint64
+	Live         []BlockWrite // Without the partitions whose rows are removed.
+	Attempts     []BlockWrite // As they are indexed, whatever became of their rows.
 }
 
 // VerdictKind says what an insert of a block ID has to do.
@@ -230,6 +239,8 @@ type Verdict struct {
 	// HasMovedExpiredRows says that the block can have the rows of ExpiredPartitions in other partitions.
 	HasMovedExpiredRows bool         `cbor:"10,keyasint,omitempty"`
 	Range               RangeRefusal `cbor:"11,keyasint,omitzero"`
+	// HasOtherSeed accompanies a ConflictBlock that an attempt with the DigestSeed of the record can turn into a match.
+	HasOtherSeed bool `cbor:"12,keyasint,omitempty"`
 	// CountedPartitions are those absent partitions whose rows the views of the table keep, sorted. MayBeCounted says that the
 	// views keep removed rows of which nothing tells whether, or in which partitions, the block has them.
 	CountedPartitions []string `cbor:"100,keyasint,omitempty"`
@@ -240,6 +251,6 @@ type Verdict struct {
 func (v Verdict) Equal(other Verdict) bool {
 	return v.Kind == other.Kind && v.Generation == other.Generation && v.OriginID == other.OriginID && v.DetachedPartition == other.DetachedPartition &&
 		slices.Equal(v.SavedPartitions, other.SavedPartitions) && slices.Equal(v.ExpiredPartitions, other.ExpiredPartitions) &&
-		v.HasMovedExpiredRows == other.HasMovedExpiredRows && v.Range == other.Range &&
+		v.HasMovedExpiredRows == other.HasMovedExpiredRows && v.Range == other.Range && v.HasOtherSeed == other.HasOtherSeed &&
 		slices.Equal(v.CountedPartitions, other.CountedPartitions) && v.MayBeCounted == other.MayBeCounted
 }

@@ -194,7 +194,7 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 	for index, outcome := range outcomes {
 		refused, isRefused := errors.AsType[*stream.RefusalError](outcome.Err)
 		isRefused = isRefused && refused.Refusal.Cause != manifest.UndecidedRange
-		switch isConflict := errors.Is(outcome.Err, shard.ErrTokenConflict); {
+		switch isConflict := errors.Is(outcome.Err, shard.ErrTokenConflict) || errors.Is(outcome.Err, shard.ErrOtherSeed); {
 		case isRefused:
 			r.observeRefusal(batch.GetCandidate(index, manifest.Verdict{Kind: manifest.RefusedRange, Range: refused.Refusal}))
 		case isConflict && blocks[index].IsReloaded && blocks[index].Keys.OriginID == 0 && blocks[index].HasContentID() && !batch.IsRenumbered:

@@ -143,7 +143,7 @@ func (g *groupClient) findIDsInShard(ctx context.Context, table *schema.Table, s
 		Build: func(context.Context, []shard.Selection) ([]shard.Part, func(), error) { return nil, nil, nil },
 	})
 	for index, outcome := range outcomes {
-		verdicts := []error{nil, shard.ErrDetached, shard.ErrMovedPartitions, shard.ErrTokenConflict}
+		verdicts := []error{nil, shard.ErrDetached, shard.ErrMovedPartitions, shard.ErrTokenConflict, shard.ErrOtherSeed}
 		if !slices.ContainsFunc(verdicts, func(verdict error) bool { return errors.Is(outcome.Err, verdict) }) {
 			return nil, outcome.Err
 		}

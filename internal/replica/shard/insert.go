@@ -80,6 +80,9 @@ type Outcome struct {
 var (
 	// ErrTokenConflict says that the shard has other rows under the block ID.
 	ErrTokenConflict = errcode.New(errcode.IncorrectData, "insert_deduplication_token was already used for an insert with other values")
+	// ErrOtherSeed says that the shard has rows under the block ID whose digests cannot be compared with those of the block.
+	ErrOtherSeed = errcode.New(errcode.TableIsReadOnly, "the token is saved, but its digests have another key than those of this attempt; "+
+		"a retry settles it, unless one string has served as insert_deduplication_token and as insert_fallback_token")
 	// ErrDetached says that the shard has the rows, but that reads do not see them.
 	ErrDetached = errors.New("these rows are saved already, but detached")
 	// ErrMovedPartitions says that the shard has some of the rows, and cannot tell which. Nothing was written.
@@ -123,6 +126,8 @@ func getOutcome(result insertion.Result) Outcome {
 	switch {
 	case result.Kind == insertion.Conflict:
 		return Outcome{Err: ErrTokenConflict}
+	case result.Kind == insertion.OtherSeed:
+		return Outcome{Err: ErrOtherSeed}
 	case result.Kind == insertion.Moved:
 		return Outcome{Err: ErrMovedPartitions}
 	case result.Kind == insertion.Ambiguous:

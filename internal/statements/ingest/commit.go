@@ -59,6 +59,7 @@ func (i *Insert) finishCommit(result outcome) (Result, error) {
 		insertDuration.WithLabelValues(i.admission.lane.getName(), result.String()).Observe(time.Since(i.admission.startTime).Seconds())
 	}
 	if result.err != nil {
+		i.recordOtherSeed(result.err)
 		return Result{}, result.err
 	}
 	i.result.Duplicate = result.isDuplicate

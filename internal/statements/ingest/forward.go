@@ -284,7 +284,8 @@ func (s *Service) saveForward(ctx context.Context, forward *forwardRequest, rows
 			}
 		}
 	}
-	if errcode.Is(result.err, shard.VersionPassed) || errors.Is(result.err, errForwardAfterWindow) || errors.Is(result.err, contentid.ErrLookupsOutdated) {
+	if errcode.Is(result.err, shard.VersionPassed) || errors.Is(result.err, errForwardAfterWindow) || errors.Is(result.err, contentid.ErrLookupsOutdated) ||
+		errors.Is(result.err, shard.ErrOtherSeed) {
 		return &forwardResponse{IsDeclined: true}, nil
 	}
 	if errors.Is(result.err, shard.ErrTokenConflict) {

@@ -137,6 +137,7 @@ type Service struct {
 	contents            *contentid.Service
 	lateForwardTimeout  time.Duration // defaultLateForwardTimeout, except in tests.
 	shardSelectors      sync.Map      // Table UUID to *shardSelector.
+	mixedSeedTables     sync.Map      // The UUIDs of the tables in which an insert has got shard.ErrOtherSeed.
 }
 
 // New returns a service. It starts no goroutine.

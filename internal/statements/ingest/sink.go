@@ -67,6 +67,7 @@ func (i *Insert) CheckToken(ctx context.Context) error {
 		_, err := i.resolveAgain(ctx, result.Err) // The retry then has the current definition.
 		return cmp.Or(err, i.createOutdatedError())
 	case errors.Is(result.Err, shard.ErrTokenConflict) || errcode.IsRetryable(result.Err):
+		i.recordOtherSeed(result.Err)
 		return result.Err
 	}
 	return nil

@@ -71,6 +71,7 @@ func (i *Insert) settleInputError(ctx context.Context) (Result, error) {
 	case errcode.Is(err, shard.VersionPassed):
 		return Result{}, i.createOutdatedError()
 	case errcode.Get(err).IsRetryable():
+		i.recordOtherSeed(err)
 		return Result{}, err
 	}
 	return Result{}, i.deferredError

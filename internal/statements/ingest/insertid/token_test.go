@@ -85,8 +85,9 @@ func TestSeededDigestsAreComparableOnlyUnderOneSeed(t *testing.T) {
 	}{
 		"other rows":               {computeKeys(seed, 2, 1), true},
 		"retry":                    {computeKeys(seed, 1, 2), false},
-		"retry without a seed":     {computeKeys(0, 1, 2), false},
-		"retry under another seed": {computeKeys(seed+1, 1, 2), false},
+		"retry without a seed":     {computeKeys(0, 1, 2), true},
+		"retry under another seed": {computeKeys(seed+1, 1, 2), true},
+		"record without digests":   {schema.InsertKeys{}, false},
 	} {
 		if actual := stored.HasOtherDigests(c.keys); actual != c.expectedIsOther || c.keys.HasOtherDigests(stored) != actual {
 			t.Errorf("%s: HasOtherDigests returned %t, expected %t", name, actual, c.expectedIsOther)
