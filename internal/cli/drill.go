@@ -145,6 +145,8 @@ func registerLoadFlags(set *pflag.FlagSet, options *drill.Options) {
 	set.DurationVar(&options.DegradedDuration, "degraded", options.DegradedDuration, "duration of the stage before the loss, with one replica down")
 	set.DurationVar(&options.OutageDuration, "outage", options.OutageDuration, "time from the loss to a manual restore")
 	set.DurationVar(&options.AttemptTimeout, "attempt-timeout", options.AttemptTimeout, "time after which an unanswered insert or live query is retried")
+	set.DurationVar(&options.ProbeInterval, "probe-interval", options.ProbeInterval,
+		"interval of small inserts into each shard that measure its stalls in the drain; default: none, or 100ms with --fault")
 }
 
 func registerFaultFlags(set *pflag.FlagSet, options *drill.Options) {

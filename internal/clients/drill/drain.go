@@ -50,7 +50,10 @@ func (l *load) runRecovery(ctx context.Context) error {
 		shard.startClock(now)
 		resumed, shareAcknowledged := make(chan struct{}), make(chan struct{})
 		drains.Go(func() error { return shard.runDrain(drainContext, &counters, resumed, shareAcknowledged) })
+		current := make(chan struct{})
+		group.Go(func() error { return shard.runProbes(groupContext, resumed, current) })
 		group.Go(func() error {
+			defer close(current)
 			if options.allowsAnyShard() {
 				return shard.runRecovery(groupContext, &counters, resumed, backlogAcknowledged)
 			}

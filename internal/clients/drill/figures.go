@@ -27,6 +27,7 @@ type Figures struct {
 	LongestStallSeconds          float64 `json:"longest_insert_stall_seconds"`
 	PeakNodeMemoryBytes          int64   `json:"peak_node_memory_bytes"`
 	FaultRates
+	StallFigures
 }
 
 func computeFigures(report *Report) Figures {
@@ -36,6 +37,7 @@ func computeFigures(report *Report) Figures {
 		SecondTableP99Milliseconds:  computeP99(report.Latencies[secondTableInsertLatency]),
 		DrainQueryP99Milliseconds:   computeP99(report.Latencies[drainQueryLatency]),
 		FaultRates:                  computeFaultRates(report),
+		StallFigures:                computeStallFigures(report),
 	}
 	cpuSeconds := report.Coordinators.CPUSeconds
 	var drainedRows, storedRows, storedBytes int64

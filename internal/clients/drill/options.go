@@ -107,6 +107,8 @@ type Options struct {
 	ManualRestore bool          `json:"manual_restore"` // Must match the cluster's restore mode.
 	Fault         Fault         `json:"fault,omitempty"`
 	FaultDuration time.Duration `json:"fault_duration"`
+	// ProbeInterval separates the inserts that measure the stalls of each shard. With 0, only a drill with a Fault sends them.
+	ProbeInterval time.Duration `json:"probe_interval,omitempty"`
 
 	// StartTime, if not zero, fixes the start of the load, and with it the start of each later stage.
 	StartTime        time.Time     `json:"start_time,omitzero"`
@@ -158,8 +160,8 @@ func (o Options) validate(shardCount int, controlsProcesses bool) error {
 		return errors.New("the rows of a seed part or batch and the connection count must be at least 1")
 	case max(o.SeedPartRows*seedDayCount, o.LiveBatchRows, o.BacklogBatchRows) > workload.MaxBatchRows:
 		return fmt.Errorf("an insert must not have more than %d rows", workload.MaxBatchRows)
-	case min(o.SeedParts, o.LiveRowsPerSecond, o.LagRows, o.BacklogRows) < 0 || min(o.QueriesPerSecond, o.RetryFraction) < 0:
-		return errors.New("counts, rates and the retry fraction must not be negative")
+	case min(o.SeedParts, o.LiveRowsPerSecond, o.LagRows, o.BacklogRows) < 0 || min(o.QueriesPerSecond, o.RetryFraction) < 0 || o.ProbeInterval < 0:
+		return errors.New("counts, rates, the probe interval and the retry fraction must not be negative")
 	case !(o.LateFraction >= 0 && o.LateFraction <= 1) || o.hasLateRows() && (o.LateHours < 1 || o.LateHours > maxLateHours):
 		return fmt.Errorf("late fraction %v must be from 0 to 1, and late hours %d from 1 to %d", o.LateFraction, o.LateHours, maxLateHours)
 	case !slices.Contains([]Loss{LossWipe, LossRollback, LossErase, LossColdStart, LossExternal, LossNone}, o.Loss):

@@ -119,6 +119,8 @@ type ShardResult struct {
 	StoredParts     int64 `json:"stored_parts"`
 	LateParts       int64 `json:"late_parts,omitempty"` // In all partitions of the late rows, on that replica.
 	PeakMemoryBytes int64 `json:"peak_memory_bytes"`    // The largest resident set of a node, sampled each second.
+	// Stalls lists the gaps of at least two intervals between the acknowledgements of the shard's probes.
+	Stalls []Stall `json:"stalls,omitempty"`
 }
 
 // CoordinatorResult holds the measurements of the etcd ensemble from the start of the clock.

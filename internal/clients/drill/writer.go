@@ -54,6 +54,8 @@ type insertion struct {
 	// nodeIndex selects the first replica to try, modulo the replica count. RoutingBalanced ignores it.
 	nodeIndex int
 	priority  int // The setting of that name.
+	// isProbe excludes the acknowledgement from longestGap, which describes the clients.
+	isProbe bool
 	// acceptsRefusal, if not nil, says whether a refusal with code 242 ends the retries.
 	acceptsRefusal func() bool
 }
@@ -88,6 +90,9 @@ func (w *writer) save(ctx context.Context, batch workload.Batch, body []byte, in
 		outcome = Unknown
 	}
 	w.setOutcome(batch, outcome)
+	if outcome == Saved && !insertion.isProbe {
+		w.recordGap()
+	}
 	return err
 }
 
@@ -230,12 +235,16 @@ func (w *writer) setOutcome(batch workload.Batch, outcome Outcome) {
 	defer w.mutex.Unlock()
 	w.batches[batch.Number%(1<<batchIndexBits)].Outcome = outcome
 	if outcome == Saved {
-		now := time.Now()
-		w.longestGap = max(w.longestGap, now.Sub(w.lastSaveTime))
-		w.lastSaveTime = now
 		w.savedRows += int64(batch.RowCount)
-		w.reporter.updateSample(now, func(sample *Sample) { sample.Rows += int64(batch.RowCount) })
+		w.reporter.updateSample(time.Now(), func(sample *Sample) { sample.Rows += int64(batch.RowCount) })
 	}
+}
+
+func (w *writer) recordGap() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	now := time.Now()
+	w.longestGap, w.lastSaveTime = max(w.longestGap, now.Sub(w.lastSaveTime)), now
 }
 
 // markDropped records that the saved batches that start on day are gone.
