@@ -132,7 +132,10 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 
 func (h *Host) readClock() replication.Clock {
 	now := time.Now()
-	return replication.Clock{Elapsed: now.Sub(h.startedAt), Wall: now, SchedulingDelay: time.Duration(h.schedulingDelay.Load())}
+	return replication.Clock{
+		Elapsed: now.Sub(h.startedAt), Wall: now, SchedulingDelay: time.Duration(h.schedulingDelay.Load()),
+		RegistryLatency: time.Duration(h.registryLatency.Load()),
+	}
 }
 
 func (g *group) stop() {

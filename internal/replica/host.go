@@ -102,8 +102,8 @@ type StartOptions struct {
 
 // Host is the set of groups on one node. It is safe for concurrent use.
 type Host struct {
-	// schedulingDelay is the time.Duration for replication.Clock. runTicks updates it.
-	schedulingDelay atomic.Int64
+	// schedulingDelay and registryLatency are the time.Duration values for replication.Clock. runTicks updates them.
+	schedulingDelay, registryLatency atomic.Int64
 
 	config    Config
 	node      topology.Node

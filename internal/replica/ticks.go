@@ -17,6 +17,7 @@ func (h *Host) runTicks(ctx context.Context) {
 	for wakeAt := tickAt; wait.Sleep(ctx, time.Until(wakeAt)); {
 		now := time.Now()
 		h.schedulingDelay.Store(int64(meter.recordWakeup(now.Sub(wakeAt), cores.GetProcessCPUTime())))
+		h.registryLatency.Store(int64(h.registry.GetRecentLatency()))
 		if now.Sub(wakeAt) > heartbeatInterval {
 			resumedAt = now // This process was paused or starved, so missed heartbeats do not indicate a peer failure.
 		}

@@ -26,6 +26,7 @@ var slowScenarios = []scenario{
 	{name: "unmeasured-slow-disks", run: runUnmeasuredSlowDisks},
 	{name: "stalled-leader-with-link-to-follower-without-etcd", run: runStalledLeaderWithLinkToFollowerWithoutEtcd},
 	{name: "etcd-pauses-for-all", run: runEtcdPausesForAll},
+	{name: "slow-periodic-read", run: runSlowPeriodicRead},
 	{name: "zone-returns", run: runZoneReturns},
 	{name: "follower-fails-before-confirmation", run: runFollowerFailsBeforeConfirmation},
 }
@@ -222,4 +223,19 @@ func runUnmeasuredSlowDisks(s *script, r1, _, _ *node) {
 func runStalledLeaderWithLinkToFollowerWithoutEtcd(s *script, r1, r2, r3 *node) {
 	s.registry.downUntil[r2.replica] = s.now + time.Hour
 	runStalledLeaderWithOneLink(s, r1, r2, r3)
+}
+
+// An insert does not wait for the periodic read of all keys, and the next one still finds a restored snapshot.
+func runSlowPeriodicRead(s *script, _, _, _ *node) {
+	reads := s.holdMatching(func(next step) bool { return next.kind == transactionStep && next.transaction.ReadAll })
+	s.waitForStep(reads)
+	start := s.now
+	s.checkEpochCount(0, func() { s.saveNew("3") })
+	if s.now-start >= registryTimeout {
+		s.fail("the insert took %s, so it has waited for the read", s.now-start)
+	}
+	reads.release()
+	s.runFor(time.Second)
+	s.restoreEtcd(s.backUpEtcd(), false)
+	s.waitFor("the registry is published again", func() bool { return s.readImage().IsUntouched })
 }

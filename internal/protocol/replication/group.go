@@ -84,6 +84,8 @@ type Clock struct {
 	Wall    time.Time
 	// SchedulingDelay is how long the process has recently had to wait for CPU time, on average, when it had work to do.
 	SchedulingDelay time.Duration
+	// RegistryLatency is the average duration of the node's calls to the registry, or 0 if none has just succeeded.
+	RegistryLatency time.Duration
 }
 
 // Disk is what a replica finds when it starts.

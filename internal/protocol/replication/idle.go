@@ -1,6 +1,9 @@
 package replication
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// minCheckInterval paces the check that backs up the watch, which stalls silently after a rollback.
@@ -8,6 +11,10 @@ const (
 	// maxChecksPerSecond bounds the reads of all groups of a cluster together, which would otherwise grow
 	// with shards times tables (journal/idle-cost.md). Every write is a check too, and is not delayed.
 	maxChecksPerSecond = 100
+	// maxConcurrentChecks bounds the average number of periodic checks of a cluster that wait in a slow etcd, but each
+	// check runs with at least minCheckProbability.
+	maxConcurrentChecks = 2
+	minCheckProbability = 1.0 / 8
 )
 
 // SetClusterGroupCount states how many groups share the coordination service.
@@ -15,6 +22,13 @@ func (g *Group) SetClusterGroupCount(groupCount int) { g.clusterGroupCount = gro
 
 func (g *Group) getCheckInterval() time.Duration {
 	return max(minCheckInterval, time.Duration(g.clusterGroupCount)*time.Second/maxChecksPerSecond)
+}
+
+// mayOmitCheck decides at random whether a periodic check waits for another interval. A longer interval would
+// make all groups check at once when the latency falls.
+func (g *Group) mayOmitCheck() bool {
+	concurrency := float64(g.clusterGroupCount) * g.clock.RegistryLatency.Seconds() / g.getCheckInterval().Seconds()
+	return concurrency > maxConcurrentChecks && float64(g.config.Random())/math.MaxUint64 > max(maxConcurrentChecks/concurrency, minCheckProbability)
 }
 
 // GetIdleDeadline returns the value of Clock.Elapsed before which the caller may omit a Tick with unchanged

@@ -70,7 +70,7 @@ func (g *Group) becomeLeader(adopted *adoption) {
 	l := &leadership{
 		tracker: tracker{start: start.Position}, epoch: c.epoch, windowClock: windowClock{advancedAt: now}, inSyncSince: now,
 		proposals: proposalState{tip: start.Head()}, tickets: reservation.NewTickets(c.epoch),
-		writer: registry.NewWriter(c.image, c.guard, adopted.layout, adopted.records), checks: checkSchedule{recordedAt: now},
+		writer: registry.NewWriter(c.image, c.guard, adopted.layout, adopted.records), checks: checkSchedule{recordedAt: now, verifiedAt: now},
 		leastImpairedAt: now, quorumAt: now + 2*c.promiseDuration, // The epoch start needs the same disks, and can wait for a running sync.
 	}
 	l.checks.recordVerification(now, g.getCheckInterval(), l.writer.SizeBytes())

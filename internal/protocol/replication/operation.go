@@ -17,7 +17,9 @@ type registryOperation struct {
 	startedAt time.Duration
 	sentAt    time.Duration
 	isWaiting bool // The last attempt failed, and the next has not been sent.
-	resume    func(result registry.Result, isAmbiguous bool)
+	// isPeriodicRead says that no request waits for the result.
+	isPeriodicRead bool
+	resume         func(result registry.Result, isAmbiguous bool)
 }
 
 type registryHealth struct {

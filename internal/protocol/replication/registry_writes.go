@@ -12,6 +12,8 @@ const (
 	// it up, paced by verifyBytesPerSecond within the check interval and maxVerifyInterval.
 	verifyBytesPerSecond = 4 << 10
 	maxVerifyInterval    = 10 * time.Minute
+	// maxPeriodicReadDelay is how long that read may delay an append.
+	maxPeriodicReadDelay = 50 * time.Millisecond
 	// recordInterval paces the updates of the replica records.
 	recordInterval = 2 * time.Second
 	// When a zone returns, every group has a process to confirm. The groups spread those reads of the registry, and with
@@ -23,6 +25,7 @@ const (
 // checkSchedule says when a leader checks the registry, and when it updates the replica records.
 type checkSchedule struct {
 	checkedAt, verifyAt, recordedAt time.Duration
+	verifiedAt                      time.Duration // When the last read of all keys ended.
 	confirmAt                       time.Duration // 0 unless a process waits for its confirmation.
 	isCheckDue, isVerifyDue         bool
 	// newRaftTerm, unless it is 0, is a term of etcd that the stamp lacks. It was read before newRaftTermRound began.
@@ -44,10 +47,14 @@ func (g *Group) HandleRegistryChange() {
 // writeRegistry starts the leader's next transaction, if there is anything to write or check.
 func (g *Group) writeRegistry() {
 	l, now, limits := g.leadership, g.clock.Elapsed, &g.config.Limits
-	if g.operation != nil {
+	if g.operation != nil && !g.mayAbandonOperation() {
 		return
 	}
+	g.operation = nil
 	l.checks.isVerifyDue = l.checks.isVerifyDue || g.isConfirmationDue()
+	if (now >= l.checks.verifyAt || now-l.checks.checkedAt >= g.getCheckInterval()) && g.mayOmitCheck() {
+		l.checks.checkedAt, l.checks.verifyAt = now, max(l.checks.verifyAt, now+g.getCheckInterval())
+	}
 	if l.checks.isVerifyDue || now >= l.checks.verifyAt {
 		g.verifyRegistry()
 		return
@@ -93,6 +100,14 @@ func (g *Group) writeRegistry() {
 	})
 }
 
+// mayAbandonOperation reports whether entries wait behind a slow periodic read. That takes several calls to etcd, so
+// a group would otherwise spend most of each interval in it.
+func (g *Group) mayAbandonOperation() bool {
+	l, o, now := g.leadership, g.operation, g.clock.Elapsed
+	return o.isPeriodicRead && len(l.proposals.queue) > 0 && g.registry.lastError == "" &&
+		now-o.startedAt >= maxPeriodicReadDelay && now-l.checks.verifiedAt < maxVerifyInterval
+}
+
 // isConfirmationDue reports whether the leader must now read the registry for a process that it has not confirmed.
 // That can wait while another follower completes the quorum.
 func (g *Group) isConfirmationDue() bool {
@@ -127,8 +142,10 @@ func (g *Group) verifyRegistry() {
 	l := g.leadership
 	requestCount, processes := len(l.restore.requests), l.listUnconfirmed()
 	transaction := &registry.Transaction{Purpose: registry.PurposeRead, ReadAll: true}
+	isPeriodic := !l.checks.isVerifyDue
 	l.checks.recordVerification(g.clock.Elapsed, g.getCheckInterval(), l.writer.SizeBytes())
 	g.execute(transaction, func(result registry.Result, _ bool) {
+		l.checks.verifiedAt = g.clock.Elapsed
 		image := registry.ReadImage(result)
 		if err := l.writer.Verify(image, g.config.Names[:]); err != nil {
 			g.stepDown(err.Error(), g.config.Replica)
@@ -145,6 +162,7 @@ func (g *Group) verifyRegistry() {
 		l.confirmProcesses(processes)
 		g.answerVerifications(requestCount)
 	})
+	g.operation.isPeriodicRead = isPeriodic
 }
 
 // observeRaftTerm follows each request that has found the leader's own head in the registry.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 )
 
@@ -40,3 +41,22 @@ func (s *Store) SendWithoutTimeout(ctx context.Context) error {
 	_, _ = runRequests(ctx, s.members[member], []request{{transaction: &registry.Transaction{}}})
 	return context.Cause(ctx)
 }
+
+// ReadGroup reads the keys of a group from the member in use, with the longest timeout.
+func (s *Store) ReadGroup(ctx context.Context) error {
+	s.mutex.Lock()
+	s.latency = maxTimeout
+	s.mutex.Unlock()
+	_, err := s.readGroup(ctx, manifest.GroupID{}, 0)
+	return err
+}
+
+// GetMember returns the index of the member in use.
+func (s *Store) GetMember() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.member
+}
+
+// SetMember changes the member in use.
+func (s *Store) SetMember(member int) { s.replaceMember(s.GetMember(), member) }

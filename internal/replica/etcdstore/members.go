@@ -1,6 +1,7 @@
 package etcdstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,6 +55,14 @@ func (s *Store) trackCall(ctx context.Context, member int, isTransaction bool) (
 	}
 }
 
+// recordResponse follows a linearizable call. revision is not compared with earlier ones, because a rollback lowers it.
+func (s *Store) recordResponse(member int, raftTerm uint64, revision int64) {
+	s.recordRaftTerm(member, raftTerm)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.revision = cmp.Or(revision, s.revision)
+}
+
 // recordRaftTerm ends the transactions that member can have forwarded to a former leader. etcd would leave them waiting for 7 s.
 func (s *Store) recordRaftTerm(member int, raftTerm uint64) {
 	s.mutex.Lock()
@@ -79,7 +88,7 @@ func (s *Store) cancelCallsIfSilent(member int) {
 	s.mutex.Lock()
 	needsProbe, timeout := isSilent(), minTimeout+s.latency
 	s.mutex.Unlock()
-	if !needsProbe || !s.allowProbe(member) || s.probeMember(member, timeout) {
+	if !needsProbe || !s.allowProbe(member) || s.probeMember(member, timeout) != memberSilent {
 		return
 	}
 	s.mutex.Lock()
@@ -132,34 +141,60 @@ func (s *Store) skipUnresponsiveMembers(ctx context.Context) {
 	}
 }
 
+// probeMembers passes over a member that is behind, as after a pause: it answers probes for seconds before it can answer a call.
 func (s *Store) probeMembers(first int, timeout time.Duration) {
+	chosen := -1
 	for offset := range s.members {
 		member := (first + offset) % len(s.members)
 		if !s.allowProbe(member) {
-			s.replaceMember(first, member)
-			return
-		}
-		if s.probeMember(member, timeout) {
-			s.replaceMember(first, member)
-			for other := range s.members {
-				if other != member {
-					go s.cancelCallsIfSilent(other)
-				}
+			if chosen < 0 {
+				s.replaceMember(first, member)
+				return
 			}
-			return
+			break
+		}
+		result := s.probeMember(member, timeout)
+		if result == memberCurrent || result == memberBehind && chosen < 0 {
+			chosen = member
+		}
+		if result == memberCurrent {
+			break
+		}
+	}
+	if chosen < 0 {
+		return
+	}
+	s.replaceMember(first, chosen)
+	for other := range s.members {
+		if other != chosen {
+			go s.cancelCallsIfSilent(other)
 		}
 	}
 }
 
-// probeMember reports whether member answers a read from its own state within timeout.
-func (s *Store) probeMember(member int, timeout time.Duration) bool {
+type probeResult uint8
+
+const (
+	memberSilent probeResult = iota
+	memberBehind             // It lacks a revision that a call had returned before the probe.
+	memberCurrent
+)
+
+// probeMember sends member a read that it answers from its own state.
+func (s *Store) probeMember(member int, timeout time.Duration) probeResult {
+	s.mutex.Lock()
+	knownRevision := s.revision
+	s.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(s.client.Ctx(), timeout)
 	defer cancel()
 	response, err := s.members[member].Get(ctx, GetClusterPrefix(s.cluster), clientv3.WithSerializable())
-	if err == nil {
-		s.recordRaftTerm(member, response.Header.GetRaftTerm())
+	if err != nil {
+		return memberSilent
 	}
-	return err == nil
+	if s.recordRaftTerm(member, response.Header.GetRaftTerm()); response.Header.GetRevision() < knownRevision {
+		return memberBehind
+	}
+	return memberCurrent
 }
 
 // replaceMember has no effect if another request has already left previous.
@@ -189,7 +224,7 @@ func (s *Store) recordAttempt(ctx context.Context, member int, latency time.Dura
 		s.delayedAt = time.Now()
 	}
 	if err == nil {
-		s.latency += (latency - s.latency) / 8
+		s.latency, s.measuredAt = s.latency+(latency-s.latency)/8, time.Now()
 		if member == s.member {
 			s.succeededAt = time.Now()
 		}

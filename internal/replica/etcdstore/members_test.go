@@ -22,6 +22,7 @@ import (
 type fakeMember struct {
 	etcdserverpb.UnimplementedKVServer
 	raftTerm     atomic.Uint64
+	revision     atomic.Int64
 	isFrozen     atomic.Bool      // It then answers no read either.
 	transactions chan *fakeMember // Receives the member for each one.
 }
@@ -31,7 +32,7 @@ func (m *fakeMember) Range(ctx context.Context, _ *etcdserverpb.RangeRequest) (*
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	return &etcdserverpb.RangeResponse{Header: &etcdserverpb.ResponseHeader{RaftTerm: m.raftTerm.Load()}}, nil
+	return &etcdserverpb.RangeResponse{Header: &etcdserverpb.ResponseHeader{RaftTerm: m.raftTerm.Load(), Revision: m.revision.Load()}}, nil
 }
 
 func (m *fakeMember) Txn(ctx context.Context, _ *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
@@ -80,4 +81,18 @@ func TestAnswerOfOtherMemberEndsCallsToSilentOne(t *testing.T) {
 	require.Contains(t, fmt.Sprint(err), "deadline exceeded")
 	store.ProbeMembers()
 	require.Contains(t, fmt.Sprint(<-result), "is silent")
+}
+
+func TestProbePassesOverMemberThatIsBehind(t *testing.T) {
+	store, member, _ := startLostTransaction(t)
+	first := store.GetMember()
+	member.revision.Store(5)
+	require.NoError(t, store.ReadGroup(t.Context()))
+	if store.ProbeMembers(); store.GetMember() != first {
+		t.Fatalf("the store has left member %d at revision 5 for one at revision 0", first)
+	}
+	store.SetMember(1 - first)
+	if store.ProbeMembers(); store.GetMember() != first {
+		t.Fatalf("the store uses the member at revision 0, expected member %d at revision 5", first)
+	}
 }

@@ -34,6 +34,8 @@ const (
 	minTimeout    = 250 * time.Millisecond
 	maxTimeout    = 5 * time.Second
 	latencyFactor = 5
+	// latencyLifetime keeps a slow period from delaying the checks of an idle node, which has no later measurement.
+	latencyLifetime = 2 * time.Second
 	// maxAttempt is an attempt number that gets maxTimeout.
 	maxAttempt = 100
 	// probeTimeout, plus the recent latency, bounds a read that a member answers from its own state.
@@ -93,9 +95,12 @@ type Store struct {
 	// request and not every n-th.
 	member       int
 	latency      time.Duration // A moving average.
+	measuredAt   time.Time     // Of the last call in that average.
 	succeededAt  time.Time     // Of the last call to member, or zero. A member without a recent one is probed first.
 	delayedAt    time.Time     // When an attempt last took minTimeout or more.
 	memberStates []memberState
+	// revision is that of the last transaction or full read. A member that reports a lower one is behind.
+	revision int64
 	// lastBatch is the newest batch of appends, which can be open, in flight or done.
 	lastBatch *batch
 	// lastLineageCheck is the newest check, which can be waiting, in flight or done.
@@ -181,7 +186,7 @@ func (s *Store) Execute(ctx context.Context, group manifest.GroupID, transaction
 func (s *Store) readGroup(ctx context.Context, group manifest.GroupID, attempt int) (registry.Result, error) {
 	return callMember(ctx, s, s.getReadDelay(), attempt, func(ctx context.Context, member int) (registry.Result, error) {
 		result, err := readAll(ctx, s.members[member], GetGroupPrefix(s.cluster, group))
-		s.recordRaftTerm(member, result.HeadStamp.RaftTerm)
+		s.recordResponse(member, result.HeadStamp.RaftTerm, result.Revision)
 		return result, err
 	})
 }
@@ -197,7 +202,7 @@ func (s *Store) send(ctx context.Context, requests []request, attempt int) ([]re
 	return callMember(ctx, s, delay, attempt, func(ctx context.Context, member int) ([]registry.Result, error) {
 		results, err := runRequests(ctx, s.members[member], requests)
 		if err == nil {
-			s.recordRaftTerm(member, results[0].RaftTerm)
+			s.recordResponse(member, results[0].RaftTerm, results[0].Revision)
 		}
 		return results, err
 	})
@@ -221,6 +226,16 @@ func (s *Store) IsSlow() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return time.Since(s.delayedAt) < maxTimeout
+}
+
+// GetRecentLatency returns the average duration of a call, or 0 if none has succeeded in the last latencyLifetime.
+func (s *Store) GetRecentLatency() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if time.Since(s.measuredAt) > latencyLifetime {
+		return 0
+	}
+	return s.latency
 }
 
 // ReadImage reads a group's registry, from any member that answers.
