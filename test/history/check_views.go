@@ -14,8 +14,13 @@ func checkViews(history *History) (violations []Violation) {
 	}
 	attemptsByBatch := map[uint64][]Operation{}
 	for _, insert := range history.ViewInserts {
+		// Only the retry of a batch that can have been saved is refused for good.
+		isCounted := insert.Code == errcode.BadArguments && slices.ContainsFunc(attemptsByBatch[insert.Batch], func(attempt Operation) bool { return attempt.Outcome != Refused })
+		if isCounted { // That refusal promises what a success does.
+			insert.Outcome = Succeeded
+		}
 		attemptsByBatch[insert.Batch] = append(attemptsByBatch[insert.Batch], insert.Operation)
-		if insert.Code != 0 && insert.Code != errcode.NetworkError && !insert.HasRetryableStatus {
+		if insert.Code != 0 && !isCounted && insert.Code != errcode.NetworkError && !insert.HasRetryableStatus {
 			report(ErrorsAreRetryable, "batch %d of the view: %s", insert.Batch, insert.Operation)
 		}
 	}

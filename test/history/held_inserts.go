@@ -24,7 +24,7 @@ type heldInsert struct {
 func (o operator) executeSalvage(ctx context.Context, action string, ids ...string) ([]heldInsert, error) {
 	ctx, cancel := context.WithTimeout(ctx, o.runner.options.RecoveryTimeout)
 	defer cancel()
-	arguments := append([]string{"salvage", action, "--json", "--config", o.ConfigPath, "--address", chooseItem(o.random, o.receivers).Name}, ids...)
+	arguments := slices.Concat(strings.Fields("salvage "+action), []string{"--json", "--config", o.ConfigPath, "--address", chooseItem(o.random, o.receivers).Name}, ids)
 	var errorOutput strings.Builder
 	command := exec.CommandContext(ctx, o.receivers[0].Command[0], arguments...)
 	command.Stderr = &errorOutput
@@ -58,6 +58,13 @@ func (d *activeDataLossFault) resolveHeldInserts(ctx context.Context) error {
 			action := "discard"
 			if insert.CanReplay && (insert.Reason != "unlogged" || isSaved || !hasToken && d.record.Kind == FromParts) {
 				action = "replay"
+			}
+			if action == "replay" && slices.Contains(strings.Split(insert.Reason, ","), "counted") {
+				if isCounted, err := d.runner.isCountedByView(ctx, insert); err != nil {
+					return err
+				} else if isCounted {
+					action = "replay --skip-views"
+				}
 			}
 			idsByAction[action] = append(idsByAction[action], insert.ID)
 		}

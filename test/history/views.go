@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/identity"
 )
 
 const (
@@ -58,7 +60,7 @@ func (r *runner) listRollupDefinitions() (statements []string) {
 
 func computeViewValue(batch, row uint64) uint64 { return batch*viewBatchRows + row }
 
-// insertViewBatch repeats only a batch whose rows stay, because the source forgets the tokens of the others.
+// insertViewBatch repeats its batch after an error, and sometimes after a success. A drop between two attempts makes the source refuse the second.
 func (r *runner) insertViewBatch(ctx context.Context, random *rand.Rand) {
 	batch := r.viewBatchCount.Add(1)
 	var rows strings.Builder
@@ -74,7 +76,7 @@ func (r *runner) insertViewBatch(ctx context.Context, random *rand.Rand) {
 		_, err := target.http.Execute(requestContext, request)
 		r.finishOperation(requestContext, &insert.Operation, err, isInsertRefusal)
 		cancel()
-		if replace(insert); batch%3 != 0 || err == nil && random.IntN(3) > 0 || !wait.Sleep(ctx, drawDuration(random, time.Second)) {
+		if replace(insert); errcode.Is(err, errcode.BadArguments) || err == nil && random.IntN(3) > 0 || !wait.Sleep(ctx, drawDuration(random, time.Second)) {
 			return
 		}
 	}
@@ -95,6 +97,18 @@ func (r *runner) readView(ctx context.Context, target *node, firstBatch uint64) 
 	}
 	appendRecord(&r.recorder, &r.history.ViewReads, read)
 	return read.getError()
+}
+
+// isCountedByView compares a held insert with the view, as the runbook asks for the reason "counted".
+func (r *runner) isCountedByView(ctx context.Context, insert heldInsert) (bool, error) {
+	for batch := range r.viewBatchCount.Load() + 1 {
+		if id := identity.MakeTokenID(fmt.Sprint(batch)); fmt.Sprintf("%x", id[:]) == insert.BlockID {
+			text := fmt.Sprintf("SELECT sum(row_count) FROM %s.%s WHERE batch_id = %d SETTINGS select_sequential_consistency = 1", r.database, viewTargetName, batch)
+			rowCount, err := r.sendStatement(ctx, r.nodes[0], Statement{Kind: Maintenance, Text: text})
+			return rowCount == fmt.Sprint(viewBatchRows), err
+		}
+	}
+	return false, fmt.Errorf("no batch of the view has the block ID %s", insert.BlockID)
 }
 
 func (r *runner) readRecentViewBatches(ctx context.Context, random *rand.Rand) {

@@ -133,9 +133,9 @@ func TestRetryAfterDropIsRefused(t *testing.T) {
 	const withoutToken = "INSERT INTO events VALUES ('2027-03-01', 1, 1000)"
 	runAll(t, node, createEvents, createDays, buildInsert(0), "TRUNCATE TABLE events", createView)
 	runAll(t, node, buildInsert(0), buildInsert(1), withoutToken, "ALTER TABLE events DROP PARTITION '2027-03-01'")
-	expectErrors(t, node, map[string]string{buildInsert(1): "have counted them", withoutToken: "have counted them"})
+	expectErrors(t, node, map[string]string{buildInsert(1): "keep what they have counted", withoutToken: "keep what they have counted"})
 	runQuery(t, node, "TRUNCATE TABLE events")
-	expectErrors(t, node, map[string]string{buildInsert(0): "have counted them"})
+	expectErrors(t, node, map[string]string{buildInsert(0): "keep what they have counted"})
 	expectResult(t, node, readTotals, "41 41")
 	runAll(t, node, "DROP VIEW days_view", buildInsert(0))
 	expectResult(t, node, "SELECT count() FROM events", "20")

@@ -15,7 +15,7 @@ func IsObsolete(state *manifest.Manifest, writes []manifest.BlockWrite) bool {
 		if window := write.GetWindow(); window != (manifest.Window{}) && window.Includes(write.Clock, state.InsertClock) || state.ListExpiredPartitions(write, state.InsertClock) != nil {
 			return false
 		}
-		if state.ListCountedPartitions(write) != nil && manifest.CountedWindow.Includes(write.Clock, state.InsertClock) {
+		if counted, voided := state.ListCountedPartitions(write); len(counted)+len(voided) > 0 && manifest.CountedWindow.Includes(write.Clock, state.InsertClock) {
 			return false
 		}
 		for _, partition := range write.Partitions {

@@ -50,9 +50,15 @@ func DecideAt(state *manifest.Manifest, nowSeconds uint64, block manifest.Block,
 // findCountedRows returns the sorted partitions, other than saved, whose rows of block the views keep. See manifest.Verdict for mayBeCounted.
 func findCountedRows(state *manifest.Manifest, block manifest.Block, attempts []manifest.BlockWrite, saved []string) (partitions []string, mayBeCounted bool) {
 	isReplayWithoutToken := block.HasContentID() && block.Window == manifest.Window{}
+	isSaved := func(id string) bool { return slices.Contains(saved, id) }
 	for _, write := range attempts {
-		switch absent := slices.DeleteFunc(state.ListCountedPartitions(write), func(id string) bool { return slices.Contains(saved, id) }); {
-		case len(absent) == 0 || !write.HasContentOf(block.BlockIdentity):
+		if !write.HasContentOf(block.BlockIdentity) {
+			continue
+		}
+		counted, voided := state.ListCountedPartitions(write)
+		mayBeCounted = mayBeCounted || len(slices.DeleteFunc(voided, isSaved)) > 0
+		switch absent := slices.DeleteFunc(counted, isSaved); {
+		case len(absent) == 0:
 		case block.HasMovedFrom(write.BlockIdentity) || isReplayWithoutToken && !block.Keys.HasOriginOf(write.Keys):
 			mayBeCounted = true
 		default:

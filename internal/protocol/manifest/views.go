@@ -22,6 +22,9 @@ type ViewHistory struct {
 	// UnknownBelow is the ArchiveVersion at the last loss of entries, rows or records. An archive can have an insert with a lower
 	// table version although the index has no record of its removal.
 	UnknownBelow uint64 `cbor:"11,keyasint,omitempty"`
+	// ArchiveIndex is the entry that has logged ArchiveVersion, and UnknownIndex the one that has logged UnknownBelow.
+	ArchiveIndex uint64 `cbor:"12,keyasint,omitempty"`
+	UnknownIndex uint64 `cbor:"13,keyasint,omitempty"`
 }
 
 // applyViewChange runs before the other effects of change.
@@ -36,6 +39,9 @@ func (m *Manifest) applyViewChange(change *Change) {
 	default:
 		history.StartIndex = m.Index()
 	}
+	if change.Views.ArchiveVersion != m.Views.ArchiveVersion {
+		m.Views.ArchiveIndex = m.Index()
+	}
 	// An archive waits until every replica has logged its version, so only a forced restore can miss one.
 	if m.Views.Views = change.Views; m.IsUncertain && max(m.ForcedIn, m.RebuiltIn) != 0 && change.Views.ArchiveVersion > m.Version {
 		m.recordViewDoubt()
@@ -43,18 +49,23 @@ func (m *Manifest) applyViewChange(change *Change) {
 }
 
 func (m *Manifest) recordViewDoubt() {
-	m.Views.UnknownBelow = max(m.Views.UnknownBelow, m.Views.ArchiveVersion)
+	m.Views.UnknownBelow, m.Views.UnknownIndex = max(m.Views.UnknownBelow, m.Views.ArchiveVersion), m.Views.ArchiveIndex
 }
 
-// ListCountedPartitions returns the partitions from which a drop or the TTL has removed rows of write that the views keep.
-func (m *Manifest) ListCountedPartitions(write BlockWrite) (counted []string) {
+// ListCountedPartitions returns the partitions from which a drop or the TTL has removed rows of write that the views keep, and those
+// from which a void can have removed rows, so that nothing tells whether they do.
+func (m *Manifest) ListCountedPartitions(write BlockWrite) (counted, voided []string) {
 	if m.Views.StartIndex == 0 || write.Position.Index < m.Views.StartIndex || !m.Contains(write.Position) || write.isOlderThan(m.RebuiltIn) {
-		return nil
+		return nil, nil
 	}
 	for _, id := range write.Partitions {
-		if tombstone, isFound := m.FindTombstone(id, write.Position.Index); isFound && !tombstone.Voided {
+		switch tombstone, isFound := m.FindTombstone(id, write.Position.Index); {
+		case !isFound || tombstone.Voided && write.GetRange(id).Min > m.Views.UnknownIndex:
+		case tombstone.Voided || !tombstone.IsExpired && write.GetRange(id).Min < m.VoidedAt: // The tombstone of a drop replaces that of a void.
+			voided = append(voided, id)
+		default:
 			counted = append(counted, id)
 		}
 	}
-	return counted
+	return counted, voided
 }

@@ -26,8 +26,8 @@ func (r *commitRequest) checkRepeat(selection shard.Selection) error {
 	case unsavedCount > 0 && selection.HasMovedExpiredRows:
 		return shard.ErrMovedPartitions
 	case unsavedCount > 0 && selection.MayBeCounted, slices.ContainsFunc(selection.CountedPartitions, func(id string) bool { return !slices.Contains(selection.ExpiredPartitions, id) }):
-		return errcode.New(errcode.BadArguments, "these rows were saved already and have been dropped since, but the materialized views of the table "+
-			"have counted them: use a new insert_deduplication_token to store and count them again")
+		return errcode.New(errcode.BadArguments, "these rows were saved already and have been dropped or given up since, but the materialized views of the table "+
+			"keep what they have counted: use a new insert_deduplication_token to store and count them again")
 	case selection.ExpiredPartitions == nil:
 		return nil
 	case selection.TableVersion > r.Table.Version:
