@@ -15,25 +15,47 @@ moves it. The target then is an ordinary table with all but the last half hour. 
 
 ## Rules
 
-`TestArchiveModel` runs 1,000 schedules of inserts, forks, replays, drops, expiries and archive steps on the real catalog planner. It was written after the code, and found no further rule.
-It fails without each of these:
+`TestArchiveModel` runs 1,000 schedules of inserts, retries, forks, old disks, voids, lost records, salvage, drops, expiries and archive steps. It uses the real catalog planner,
+manifest, deduplication and classification of salvage. It fails without each of these:
 
-| Rule | Without it | First failed seed |
-| --- | --- | --- |
-| A later table version outdates a ticket | An insert commits below a boundary that has been archived. | 2 |
-| An archive waits for all three replicas | A fork replays an archived insert under a new version, or has hidden one from the archive. | 3 |
-| Readers ignore the token of the pending archive | Its rows count on both sides. | 0 |
-| The TTL keeps what is not archived | The view loses rows. | 0 |
-| A drop first seals its partitions | An insert between the archive and the drop is lost. | 11 |
-| A replay into a sealed partition removes the seal | The same, because a replay ignores the seal. | 20 |
+| Rule | Without it |
+| --- | --- |
+| A later table version outdates a ticket | An insert commits below a boundary that has been archived. |
+| An archive waits for all three replicas | An ordinary fork abandons an archived insert. |
+| Readers ignore the token of the pending archive | Its rows count on both sides. |
+| The TTL keeps what is not archived | The view loses rows. |
+| A drop first seals its partitions, and salvage waits for the seal | An insert between the archive and the drop is lost. |
+| The source remembers removed inserts | A retry or a second salvage counts again. |
+| Salvage holds dropped rows that no record proves counted | The view lacks them. |
+| Salvage holds what precedes a loss of entries, rows or records | It counts twice. |
 
 The model has no wipe, which keeps the history. The history check has a view whose source is dropped and expires, under wipes and its other faults.
 
+## What a view remembers
+
+The history check counted 20 inserts twice. A copy of one disk had returned twice. Its inserts were salvaged, archived and expired after the first return, and were new
+to the source at the second. The first model missed it, because there a salvaged file returned once. A retry after a drop, and dropped rows that a view lacked, had the same
+cause: the source's index described the source's rows, and nothing described the view's.
+
+| Option | Verdict |
+| --- | --- |
+| The view's rows in the source's log entry | No. They would still need a record that outlives the source's rows, which is the whole fix. |
+| Each archive lists its inserts in the target | No. It grows without bound, and a drop in the target forgets it. |
+| A drop only hides rows until their archive | No. It would return dropped rows to the view without an operator, but adds a state to every part, read, merge and backup. |
+| **The source keeps the records of removed inserts** | Yes. It removes nothing before its archive, so such a record proves that the views have the rows. The records exist already; only their sweep waits, for 30 days. |
+
+The manifest notes the archive boundary at each event after which a missing record proves nothing, and salvage holds the inserts below it. The second model found one more
+case at its seed 375: the tombstone of a drop replaces that of a void, so voided rows looked archived.
+
+A retry after a drop is refused. ClickHouse writes it to the source, and to the view only if the target has lost it too, which the source cannot know.
+
 - A fence would have outdated the tickets too, but it restarts the deduplication window. Inserts into these tables insist on their version instead, and follow each change by a replan.
   Marking them like forwarded inserts made the combiner repeat an outdated request without end, until the stack overflowed.
-- The need for all replicas is the cost: with a node down, drops are refused. A record of the archived inserts by attempt ID would lift it, and would grow without bound.
+- The need for all replicas is the cost. Archives on two would make every ordinary fork a case for the operator, and could lose rows of the view that the surviving disk has in the source.
+  So with a node down, only partitions without recent inserts can be dropped, which a read under the seal proves.
 - An archive step is about 200 bytes in the catalog. Whole definitions would have been 140 MB a year at one archive an hour.
-- `restore --abandon-ddl` can give up both entries of an archive whose rows stay in the target. Nothing detects that.
+- `restore --abandon-ddl` can give up both entries of an archive whose rows stay in the target. Its token named the start of its range, so the next archive took it for its own and
+  stored nothing. The token now names the end, and reads refuse the partitions that have inserts of skipped versions. A repair would need a boundary for each shard.
 
 ## Queries that can fail
 
