@@ -10,8 +10,8 @@ on four cores of a loaded machine. Power loss, TLS and a real Kafka broker were 
 | A stream batch without a body consumed its offsets through a `Null` table, and got code 108. Its rows could not be sent again. | Fixed in 3574107e |
 | A second `Send` of clickhouse-go consumed a stream's range with only its last block. | Fixed in 8fc793af |
 | A token with other values was stored by one view of a `Null` table, while another refused it. | Fixed in 174abd8d |
-| After `--from-parts --keep-unproven`, the repeat of a partial stream batch is acknowledged and writes nothing. | Documented in 422e6018 |
-| Salvage lists a staged insert that lacks partitions as `unlogged`, not `incomplete`. Its replay publishes part of it, and by the same rule would consume a stream's range. | Open at 13727c02; seed 2702112 |
+| After `--from-parts --keep-unproven`, the repeat of a partial stream batch is acknowledged and writes nothing. | [Fixed](partial-batches.md) |
+| Salvage lists a staged insert that lacks partitions as `unlogged`, not `incomplete`. Its replay publishes part of it, and by the same rule would consume a stream's range. | [Fixed](partial-batches.md); seed 2702112 |
 | A view counted 20 inserts twice. After two forks, an operator had replayed them as `reappeared` into a source whose TTL covers them. Probably they were archived twice. | Open at 13727c02; seed 2702113 |
 
 ## Histories

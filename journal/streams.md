@@ -33,12 +33,7 @@ The rules are in [the manual](../docs/streams.md#rules). These were the choices.
 | Schedule 116070 | After `--from-parts`, the only copy of a partition of a batch was kept as `superseded`, without a report. | Such a history holds it as `overlap`. |
 | The history check, in its first run | A node with a new disk answered that a stream was new, because its catalog lacked the table. | `system.streams` confirms the catalog first, which also replaced a retry loop. |
 
-One case remains, once in 15,000 schedules. After `--from-parts`, a held partition of a batch outlives the drop of its other partitions, and with them its record. It is then held as
-`overlap` and cannot be replayed. The oracle allows exactly that. It also allows `superseded` for a batch that a fork had lost in a detached partition, if the producer has
-sent it again and a drop has removed that copy.
-
-Two of 19,000 further schedules still fail. In 117722, repeated restores end with a batch held as `overlap`, which is reported but which the oracle expects in the table.
-In 112793, `--assume-lost` with `--adopt-registry` adopts a position beside a final one. That rule has nothing of streams, and is not diagnosed.
+Schedules 112793 and 117722, and the allowances of the oracle, are in [the review](partial-batches.md#the-review-of-the-oracle).
 
 ## Cost
 

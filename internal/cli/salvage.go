@@ -58,7 +58,7 @@ func newSalvageAction(action recovery.Action, summary, details string) *cobra.Co
 	flags := command.Flags()
 	flags.StringVar(&request.Table, "table", "", "only this table, as name or database.name")
 	flags.IntVar(&request.Shard, "shard", 0, "only this shard")
-	flags.StringVar((*string)(&request.Reason), "reason", "", "only the inserts that are held for this reason")
+	flags.StringVar((*string)(&request.Reason), "reason", "", "only the inserts that are held for no other than these comma-separated reasons")
 	flags.StringVar(&request.Token, "token", "", "only the inserts with this insert_deduplication_token")
 	flags.BoolVar(&isJSON, "json", false, "print JSON")
 	if action != recovery.List {
@@ -82,7 +82,9 @@ func printSalvageResponse(w io.Writer, response admin.SalvageResponse) {
 	}
 	hasReason := map[replay.Reason]bool{}
 	for _, insert := range response.Held {
-		hasReason[insert.Reason] = true
+		for _, reason := range insert.Reason.Split() {
+			hasReason[reason] = true
+		}
 	}
 	for _, reason := range slices.Sorted(maps.Keys(hasReason)) {
 		fmt.Fprintf(w, "%s: %s.\n", reason, reason.GetDescription())

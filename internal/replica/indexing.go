@@ -71,7 +71,7 @@ func (g *group) inspectFiles(ctx context.Context, request *replication.IndexRequ
 		for _, insert := range inserts {
 			inspection.Versions[index], clockSeconds = max(inspection.Versions[index], insert.TableVersion), max(clockSeconds, insert.ClockSeconds)
 			if order.Add(file, getTiming(insert)); request.NeedsRepeated {
-				inspection.AddBatch(index, insert.Stream)
+				inspection.AddBatch(index, recovery.GetBlock(insert).BlockIdentity, insert.TableVersion)
 			}
 		}
 		if request.NeedsRepeated && clockSeconds != 0 && file.Position().Compare(clockPosition) > 0 {

@@ -6,7 +6,6 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
-	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
 
@@ -26,7 +25,7 @@ func TestRestoreFromPartsHoldsInsertWithDestroyedStagedFile(t *testing.T) {
 		}
 	}
 	restoreFromParts(t, s)
-	if held := requireHeld(t, s, replay.Unlogged)[0]; len(held.Shares) != 1 || held.PartitionCount != 2 {
+	if held := requireHeld(t, s, "unlogged,incomplete")[0]; len(held.Shares) != 1 || held.PartitionCount != 2 {
 		t.Errorf("held insert %+v, expected 1 of 2 partitions", held)
 	}
 	s.Verify(shardtest.ListShares(0))

@@ -31,7 +31,7 @@ func requireHeld(t *testing.T, s *shardtest.Shard, expectedReasons ...replay.Rea
 	held := s.ListHeld()
 	var reasons []replay.Reason
 	for _, insert := range held {
-		reasons = append(reasons, insert.Reason)
+		reasons = append(reasons, replay.Reason(insert.Reason))
 	}
 	if slices.Sort(reasons); !slices.Equal(reasons, expectedReasons) {
 		t.Fatalf("held inserts %+v, expected the reasons %q", held, expectedReasons)

@@ -48,7 +48,7 @@ func checkSalvageAfterRetries(t *testing.T, expectedRefusedCount int, formatInse
 	}
 	f.query(holder, "SYSTEM SYNC REPLICA amounts")
 	for _, insert := range f.runSalvage(2, "replay", "--all").Held {
-		if insert.Reason != replay.Equal || insert.CanReplay {
+		if insert.Reason != replay.MakeReasonList(replay.Equal) || insert.CanReplay {
 			t.Errorf("insert %+v remains held, expected only those with a retry", insert)
 		}
 	}

@@ -48,9 +48,9 @@ func TestSalvageKeepsAndReportsRowsThatItCannotDecide(t *testing.T) {
 	f.requireCommand("status --wait 1m", 0)
 }
 
-// The holder has acknowledged an insert, lost the renames of its staged files, and then its journal.
-func TestRunbookReplaysUnloggedFiles(t *testing.T) {
-	t.Parallel()
+// startWithUnloggedFiles returns a cluster whose holder has acknowledged an insert, lost the renames of its staged files, and then
+// its journal. Only fileCount of those files remain.
+func startWithUnloggedFiles(t *testing.T, fileCount int) *fixture {
 	f := startBesideHealthyShard(t)
 	holder, lost, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
 	lagging.Kill()
@@ -61,7 +61,10 @@ func TestRunbookReplaysUnloggedFiles(t *testing.T) {
 		paths = append(paths, f.listPartPaths(holder, partition)...)
 	}
 	killNodes(holder, lost)
-	for _, path := range paths {
+	for _, path := range paths[fileCount:] {
+		require.NoError(t, os.Remove(path))
+	}
+	for _, path := range paths[:fileCount] {
 		file, _ := inventory.ParseFileName(filepath.Base(path))
 		staged := inventory.StagedFile{
 			Ticket: manifest.Ticket{Epoch: file.Epoch, Sequence: 1}, Partition: file.Partition, RowCount: file.RowCount, AttemptIDSum: file.AttemptIDSum,
@@ -73,11 +76,26 @@ func TestRunbookReplaysUnloggedFiles(t *testing.T) {
 	f.wipeRegistry()
 	f.startNodes(holder, lagging)
 	f.runRestore(0, "--assume-lost", lost.Name)
-	holder.WaitForResult(t, "SELECT count() FROM system.detached_parts WHERE reason = 'salvage-unlogged'", strconv.Itoa(partitionCount))
+	holder.WaitForResult(t, "SELECT count() FROM system.detached_parts WHERE reason = 'salvage-unlogged'", strconv.Itoa(fileCount))
 	f.startNodes(lost)
 	f.query(lost, "SYSTEM SYNC REPLICA events")
+	return f
+}
+
+func TestRunbookReplaysUnloggedFiles(t *testing.T) {
+	t.Parallel()
+	f := startWithUnloggedFiles(t, partitionCount)
 	f.requireCommand("salvage replay --all --reason unlogged", 0, "Replayed: 1 insert")
 	f.verifyReplicas()
+}
+
+func TestReplayOfUnloggedInsertsOmitsIncompleteOne(t *testing.T) {
+	t.Parallel()
+	f := startWithUnloggedFiles(t, 1)
+	f.requireCommand("salvage list", 2, "unlogged,incomplete", "unlogged: it was only staged", "a replay publishes only a part")
+	f.requireCommand("salvage replay --all --reason unlogged", 0, "Replayed: 0 inserts")
+	f.requireCommand("salvage replay --all --reason incomplete", 0, "Replayed: 0 inserts")
+	f.requireCommand("salvage replay --all --reason incomplete,unlogged", 0, "Replayed: 1 insert")
 }
 
 // The catalog of format version 1 has discarded the operations that followed the insert.

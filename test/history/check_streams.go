@@ -16,7 +16,8 @@ func checkStreams(history *History) (violations []Violation) {
 	var answers [streamCount][]StreamAnswer
 	for _, answer := range history.StreamAnswers {
 		answers[answer.Stream] = append(answers[answer.Stream], answer)
-		isOverlap := answer.Code == errcode.DuplicateDataPart && answer.Sent != OffsetRange{}
+		isOverlap := answer.Code == errcode.DuplicateDataPart && answer.Sent != OffsetRange{} ||
+			answer.IsInPartialBatch && slices.ContainsFunc(history.DataLossFaults, func(fault DataLossFault) bool { return fault.Kind != NoLoss && fault.Start < answer.End })
 		if answer.Code != 0 && answer.Code != errcode.NetworkError && !answer.HasRetryableStatus && !isOverlap {
 			report(ErrorsAreRetryable, "offsets %v of stream %d: %s", answer.Sent, answer.Stream, answer.Operation)
 		}

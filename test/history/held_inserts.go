@@ -56,10 +56,14 @@ func (d *activeDataLossFault) resolveHeldInserts(ctx context.Context) error {
 		for _, insert := range held {
 			isSaved, hasToken := isAcknowledged[insert.BlockID]
 			action := "discard"
-			if insert.CanReplay && (insert.Reason != "unlogged" || isSaved || !hasToken && d.record.Kind == FromParts) {
+			reasons := strings.Split(insert.Reason, ",")
+			isUnlogged, isFromParts := slices.Contains(reasons, "unlogged"), d.record.Kind == FromParts
+			// Only --keep-unproven accepts a part of an insert that was never logged.
+			isSaved = isSaved && (isFromParts || !slices.Contains(reasons, "incomplete"))
+			if insert.CanReplay && (!isUnlogged || isSaved || !hasToken && isFromParts) {
 				action = "replay"
 			}
-			if action == "replay" && slices.Contains(strings.Split(insert.Reason, ","), "counted") {
+			if action == "replay" && slices.Contains(reasons, "counted") {
 				if isCounted, err := d.runner.isCountedByView(ctx, insert); err != nil {
 					return err
 				} else if isCounted {

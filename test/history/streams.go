@@ -45,6 +45,8 @@ type StreamAnswer struct {
 	Sent   OffsetRange // Empty for a read.
 	// Consumed is what the reply declares stored.
 	Consumed OffsetRange
+	// IsInPartialBatch says that the reply asks for exactly another batch, of which the table has only some partitions.
+	IsInPartialBatch bool `json:",omitempty"`
 	// EndOffset is the end_offset of a read.
 	EndOffset uint64 `json:",omitempty"`
 }
@@ -65,6 +67,8 @@ type producer struct {
 	stream uint64
 	mutex  sync.Mutex
 	gap    OffsetRange // To is 0 if the gap is open.
+	// partialBatch is the last one that a reply has named.
+	partialBatch OffsetRange
 }
 
 func (p *producer) setGap(gap OffsetRange) {
@@ -77,6 +81,9 @@ func (p *producer) setGap(gap OffsetRange) {
 func (p *producer) drawRange(random *rand.Rand, maxOffsetCount uint64) (sent OffsetRange, gapEnd uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.gap.From < p.gap.To && p.gap == p.partialBatch {
+		return p.gap, 0
+	}
 	sent = OffsetRange{p.gap.From, p.gap.From + 1 + random.Uint64N(maxOffsetCount)}
 	if p.gap.To > p.gap.From {
 		sent.To = min(sent.To, p.gap.To)
@@ -100,7 +107,21 @@ func (r *runner) stepProducer(ctx context.Context, random *rand.Rand, p *produce
 	}
 }
 
-var gapPattern = regexp.MustCompile(`next_offset=(\d+)(?:.*gap_end=(\d+))?`)
+var (
+	gapPattern          = regexp.MustCompile(`next_offset=(\d+)(?:.*gap_end=(\d+))?`)
+	partialBatchPattern = regexp.MustCompile(`batch_from=(\d+) and batch_to=(\d+)`)
+)
+
+// findRange returns the offsets that pattern finds in the message of err, if that has code. To is 0 if the message has none.
+func findRange(err error, code errcode.Code, pattern *regexp.Regexp) (offsets OffsetRange, isFound bool) {
+	match := pattern.FindStringSubmatch(err.Error())
+	if match == nil || !errcode.Is(err, code) {
+		return offsets, false
+	}
+	offsets.From, _ = strconv.ParseUint(match[1], 10, 64)
+	offsets.To, _ = strconv.ParseUint(match[2], 10, 64)
+	return offsets, true
+}
 
 // sendStreamBatch makes one attempt, and advances p as its reply says. An overlap is no error.
 func (r *runner) sendStreamBatch(ctx context.Context, random *rand.Rand, p *producer, maxOffsetCount uint64) error {
@@ -115,12 +136,14 @@ func (r *runner) sendStreamBatch(ctx context.Context, random *rand.Rand, p *prod
 	if err == nil {
 		answer.Consumed = sent
 		p.setGap(OffsetRange{sent.To, gapEnd})
-	} else if match := gapPattern.FindStringSubmatch(err.Error()); match != nil && errcode.Is(err, errcode.DuplicateDataPart) {
-		var gap OffsetRange
-		gap.From, _ = strconv.ParseUint(match[1], 10, 64)
-		gap.To, _ = strconv.ParseUint(match[2], 10, 64) // It is 0 without gap_end.
+	} else if gap, isOverlap := findRange(err, errcode.DuplicateDataPart, gapPattern); isOverlap {
 		answer.Consumed, err = OffsetRange{sent.From, gap.From}, nil
 		p.setGap(gap)
+	} else if partial, isPartial := findRange(err, errcode.IncorrectData, partialBatchPattern); isPartial && partial != sent {
+		answer.IsInPartialBatch, err = true, nil
+		p.mutex.Lock()
+		p.gap, p.partialBatch = partial, partial
+		p.mutex.Unlock()
 	}
 	replace(answer)
 	return err

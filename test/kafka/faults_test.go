@@ -3,6 +3,7 @@ package kafka
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -163,6 +164,46 @@ func TestForkIsFilledByKafkaOrBySalvage(t *testing.T) {
 	events.waitForAllIDs()
 	f.waitUntilHealthy()
 	events.waitForAllIDs()
+}
+
+// Each batch has lost its even ids. The second view gives other values for the same messages, so it cannot complete its batch.
+func TestPartialBatchIsReadAgain(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	events := f.createTopic("events", 1, nil)
+	events.sendNumbered(0, 10, kafkaload.Plain)
+	events.consumeIDs()
+	f.run("CREATE TABLE timed (id UInt64, time DateTime64(9)) PARTITION BY id % 2 ORDER BY id",
+		"CREATE MATERIALIZED VIEW timed_view TO timed AS SELECT id, now64(9) AS time FROM events_queue")
+	events.waitForAllIDs()
+	f.waitFor("SELECT count() FROM timed", "10")
+	f.run("SYSTEM SYNC REPLICA ON CLUSTER main events", "SYSTEM SYNC REPLICA ON CLUSTER main timed", "DROP TABLE events_view", "DROP TABLE timed_view", "DROP TABLE events_queue")
+	f.KillAll()
+	for _, node := range f.Nodes {
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "tables/*/parts/0_*.part"))
+		require.NoError(t, err)
+		for _, path := range append(paths, filepath.Join(node.DataDirectory, "journal")) {
+			require.NoError(t, os.RemoveAll(path))
+		}
+	}
+	require.NoError(t, f.StartAll(t.Context()))
+	_, err := f.WipeRegistry(t.Context(), "")
+	require.NoError(t, err)
+	clustertest.WaitUntil(t, "the restore succeeds", func() error {
+		if result := clustertest.RunCommand(t, "restore", "--config", f.ConfigPath, "--from-parts", "--keep-unproven"); result.ExitCode != 0 {
+			return fmt.Errorf("exit code %d: %s%s", result.ExitCode, result.Stdout, result.Stderr)
+		}
+		return nil
+	})
+	f.waitFor("SELECT count() FROM events", "5")
+	f.run("ALTER TABLE events RESUME STREAMS", "ALTER TABLE timed RESUME STREAMS")
+	events.sendNumbered(0, 10, kafkaload.Plain)
+	events.consumeIDs("kafka_max_block_size = 3")
+	events.waitForAllIDs()
+
+	f.run("CREATE MATERIALIZED VIEW timed_view TO timed AS SELECT id, now64(9) AS time FROM events_queue")
+	f.followAdvice("only some partitions of the batch that ends before offset 10")
+	f.waitFor("SELECT count(), uniqExact(id) FROM timed", "15 15")
 }
 
 func TestDrillConsumesFromKafka(t *testing.T) {

@@ -45,6 +45,22 @@ func (h *history) maySupersede(other *history) bool {
 	return h.contains(other) || h.forkIndex > 0 && !other.contains(h.getAncestor(h.forkIndex))
 }
 
+// mayReplaceEmptyFork reports whether h has left the branch of fork by a forced epoch start, and lacks nothing of fork but
+// epoch starts, the first of which was forced too. fork has then neither taken an insert nor confirmed a read.
+func (h *history) mayReplaceEmptyFork(fork *history) bool {
+	isForced := func(start *history) bool {
+		return start.entry != nil && start.entry.EpochStart != nil && start.entry.EpochStart.AssumedLost != 0
+	}
+	for ; fork.entry != nil && fork.entry.EpochStart != nil; fork = fork.parent {
+		if h.contains(fork.parent) {
+			for ; h.getIndex() >= fork.getIndex() && !isForced(h); h = h.parent {
+			}
+			return isForced(fork) && h.getIndex() >= fork.getIndex()
+		}
+	}
+	return false
+}
+
 // hasVoidAround reports whether a void has split a part that contained blocks. A file with that range then spans several survivors.
 func (h *history) hasVoidAround(blocks manifest.Range) bool {
 	return h.entry != nil && (slices.ContainsFunc(h.entry.Void, func(void manifest.Void) bool {
@@ -96,6 +112,8 @@ type model struct {
 	// consumers holds the batch that has consumed each offset, and removed the shares of batches that DDL or the TTL has dropped.
 	consumers map[offsetKey]schema.OffsetRange
 	removed   []loggedShare
+	// unrecorded holds the consumed offsets whose records the history has never had, each with another share of its batch.
+	unrecorded map[offsetKey]*share
 	// mayLackEntries holds from forcedIndex until the catalog is confirmed.
 	mayLackEntries bool
 	// pausedVersion, if not 0, is the table version after which RESUME STREAMS must precede the next batch of a producer.

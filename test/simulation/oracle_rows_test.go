@@ -20,6 +20,8 @@ type rowFacts struct {
 	// isUndecidable says that its replay has found its block ID taken by other values, or by an incomplete attempt in
 	// other partitions. isSetAside says that salvage has then kept a file with it, for the operator.
 	isUndecidable, isSetAside bool
+	// isHeldForOffsets says that an operator has been shown it as a batch that overlaps, or is misplaced.
+	isHeldForOffsets bool
 }
 
 func (o *oracle) getRow(key rowKey) *rowFacts {
@@ -131,6 +133,11 @@ func (o *oracle) observeSaved(i *insert, generation uint32, shares []*loggedShar
 	var live []*share
 	for rowSet := range i.partitions {
 		key := i.getKey(generation, rowSet)
+		if !i.stream.IsZero() && !slices.ContainsFunc(a.parts, func(part builtPart) bool {
+			return slices.ContainsFunc(part.records, func(record insertRecord) bool { return record.key == key })
+		}) {
+			continue // It completes a partial batch. checkBatchResult checks the records of the other partitions.
+		}
 		index := slices.IndexFunc(shares, func(s *loggedShare) bool { return s.key == key })
 		if index < 0 {
 			o.fail("%s was acknowledged without its rows", key)
@@ -209,6 +216,8 @@ func (o *oracle) checkRows() {
 		for _, s := range row.acknowledged {
 			switch {
 			case isPresent[key] || row.isExpired || o.isDropped(s) || slices.ContainsFunc(row.movedTo, o.isDropped):
+			case row.isSetAside && !s.block.Stream.IsZero():
+				o.recordCoverage("batch set aside")
 			case row.isSetAside || o.catalog.isUndetermined(s) || o.isResent(s):
 			case o.isDestroyed(s) && o.mayDestroyRows():
 				o.recordCoverage("row given up")

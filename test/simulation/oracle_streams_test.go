@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -24,23 +25,59 @@ func listOffsets(offsets schema.StreamRange) (keys []offsetKey) {
 	return keys
 }
 
-// consumeOffsets checks that the history of m consumes each offset with one batch, which only a replay logs again.
+// consumeOffsets checks that the history of m consumes each offset with one batch. Only a replay logs that again, or a
+// producer that adds nothing but the records which the history has never had.
 func (o *oracle) consumeOffsets(m *model, entry *manifest.Entry, block manifest.InsertedBlock) {
 	isReplay := o.isReplay[manifest.Ticket{Epoch: entry.Position.Epoch, Sequence: entry.Insert.TicketSequence}]
 	o.log("entry %s has %s", entry.Position, block.Stream)
-	m.consumers = maps.Collect(maps.All(m.consumers))
+	var shares []*share
+	for _, partIndex := range block.Parts {
+		for _, record := range o.contents[entry.Insert.Parts[partIndex].AttemptIDSum] {
+			if record.block.ID == block.ID {
+				shares = append(shares, record.share)
+			}
+		}
+	}
+	m.consumers, m.unrecorded = maps.Collect(maps.All(m.consumers)), maps.Collect(maps.All(m.unrecorded))
 	for _, key := range listOffsets(block.Stream) {
-		if consumer, isConsumed := m.consumers[key]; isConsumed && (consumer != block.Stream.OffsetRange || !isReplay) {
+		consumer, isConsumed := m.consumers[key]
+		hasRecord := hasRecordOf(shares, key)
+		if isConsumed && (consumer != block.Stream.OffsetRange || !isReplay && (shares == nil || hasRecord && m.unrecorded[key] == nil)) {
 			o.fail("entry %s consumes offset %d of %s again, as %s after %s", entry.Position, key.offset, key.name, block.Stream.OffsetRange, consumer)
 		}
-		m.consumers[key] = block.Stream.OffsetRange
-		o.isOffsetReplayed[key] = o.isOffsetReplayed[key] || isReplay
+		switch m.consumers[key] = block.Stream.OffsetRange; {
+		case hasRecord && m.unrecorded[key] != nil && !isReplay:
+			o.recordCoverage("completed batch")
+			fallthrough
+		case hasRecord:
+			delete(m.unrecorded, key)
+		case isConsumed || getRecordPartition(key.offset) == "":
+		case !isReplay:
+			o.fail("entry %s consumes offset %d of %s without its record", entry.Position, key.offset, key.name)
+		default:
+			m.unrecorded[key] = shares[0]
+		}
 	}
 	if isReplay {
 		o.recordCoverage("replayed batch")
 	} else if m.pausedVersion != 0 && !o.catalog.hasResumedAfter(m.pausedVersion) {
 		o.fail("entry %s has %s, although the history can have forgotten removed offsets at version %d", entry.Position, block.Stream, m.pausedVersion)
 	}
+}
+
+// hasRecordOf reports whether shares, which are of one batch, have the record of key.
+func hasRecordOf(shares []*share, key offsetKey) bool {
+	return slices.ContainsFunc(shares, func(s *share) bool { return s.partition == getRecordPartition(key.offset) })
+}
+
+// lacksRecord reports whether m has consumed key without its record, and neither a drop nor SKIP STREAM has given that up.
+func (o *oracle) lacksRecord(m *model, key offsetKey) bool {
+	if m.unrecorded[key] == nil || key.offset < o.catalog.getSkippedOffset(key.name) {
+		return false
+	}
+	absent := *m.unrecorded[key]
+	absent.partition = getRecordPartition(key.offset)
+	return !o.isDropped(&absent) && !o.catalog.isUndetermined(&absent)
 }
 
 // hasResumedAfter reports whether any branch of the catalog has run RESUME STREAMS after version.
@@ -71,10 +108,26 @@ func (o *oracle) applyStreamChange(m *model, change *manifest.Change) {
 		}
 	}
 	if change.Version != 0 {
-		m.consumers = batches
+		m.consumers, m.unrecorded = batches, map[offsetKey]*share{}
+		m.markUnrecordedOffsets()
 	}
 	if change.Consumed != nil {
 		o.recordCoverage("rebuilt offsets")
+	}
+}
+
+// markUnrecordedOffsets finds the offsets that a history from part files consumes without their records.
+func (m *model) markUnrecordedOffsets() {
+	sharesByBatch := map[schema.StreamRange][]*share{}
+	for s := range m.iterateShares {
+		sharesByBatch[s.block.Stream] = append(sharesByBatch[s.block.Stream], s.share)
+	}
+	for offsets, shares := range sharesByBatch {
+		for _, key := range listOffsets(offsets) {
+			if getRecordPartition(key.offset) != "" && !hasRecordOf(shares, key) {
+				m.unrecorded[key] = slices.MinFunc(shares, func(a, b *share) int { return cmp.Compare(a.version, b.version) })
+			}
+		}
 	}
 }
 
@@ -131,40 +184,52 @@ func (o *oracle) checkBatchResult(i *insert, result insertion.Result, a *attempt
 		if _, isConsumed := m.consumers[key]; !isConsumed && key.offset >= o.catalog.getSkippedOffset(key.name) {
 			o.fail("the answer to %s passes offset %d, which is not consumed at %s", i.stream, key.offset, a.reply.Position)
 		}
+		if o.lacksRecord(m, key) {
+			o.fail("the answer to %s passes offset %d, which is consumed without its record at %s", i.stream, key.offset, a.reply.Position)
+		}
 	}
 }
 
-// isResent reports whether the rows of saved, whose batch the final history lacks, are the concern of checkStreams instead.
+// isResent reports whether a fork has lost the batch of saved, and other batches have brought each of its records. If SKIP STREAM
+// has closed an offset to them, or a drop that spares saved has removed their record, salvage must have held saved for the operator.
 func (o *oracle) isResent(saved *share) bool {
 	offsets := saved.block.Stream
-	return !offsets.IsZero() && (o.hasForked || o.rebuiltEpoch != 0) && o.nodes[0].applied.model.consumers[offsetKey{offsets.Name, offsets.From}] != offsets.OffsetRange
+	if offsets.IsZero() || !o.hasForked && o.rebuiltEpoch == 0 || o.nodes[0].applied.model.consumers[offsetKey{offsets.Name, offsets.From}] == offsets.OffsetRange {
+		return false
+	}
+	isReported := o.getRow(saved.key).isHeldForOffsets || o.isDestroyed(saved)
+	for _, key := range listOffsets(offsets) {
+		isStored := key.offset < o.catalog.getSkippedOffset(key.name) && isReported
+		for _, g := range o.groups {
+			m := g.nodes[0].applied.model
+			isDropped := slices.ContainsFunc(m.removed, func(s loggedShare) bool {
+				return s.partition == saved.partition && slices.Contains(listOffsets(s.block.Stream), key) && o.isDropped(s.share)
+			})
+			isStored = isStored || m.consumers[key] != schema.OffsetRange{} && m.unrecorded[key] == nil && (!isDropped || isReported)
+		}
+		if getRecordPartition(key.offset) == saved.partition && !isStored {
+			return false
+		}
+	}
+	o.recordCoverage("resent batch")
+	return true
 }
 
 // mayLackProof reports whether the history of a can have forgotten that it has consumed its offsets with the batch of replayed.
-// The records of dropped rows are deleted, and the position of a file proves nothing across a fork.
+// It must have lost every record of that batch, and the position of a file proves nothing across a fork or --from-parts.
+// Salvage then has to hold the file for the operator.
 func (o *oracle) mayLackProof(replayed *share, a *attempt) bool {
 	m := a.leader.applied.model
-	return o.hasForked && m.listShares(replayed.key.number) == nil && slices.ContainsFunc(m.removed, func(s loggedShare) bool { return s.key.number == replayed.key.number })
+	isOfBatch := func(s loggedShare) bool { return s.key.number == replayed.key.number }
+	isVoidedAfterAdoption := m.isRebuilt && replayed.ticketEpoch < o.rebuiltEpoch && slices.ContainsFunc(m.voided, isOfBatch) &&
+		m.consumers[offsetKey{replayed.block.Stream.Name, replayed.block.Stream.From}] == replayed.block.Stream.OffsetRange
+	return m.listShares(replayed.key.number) == nil && (o.hasForked && slices.ContainsFunc(m.removed, isOfBatch) || isVoidedAfterAdoption)
 }
 
 func (m *model) addRemoved(s loggedShare) {
 	if !s.block.Stream.IsZero() {
 		m.removed = append(slices.Clip(m.removed), s)
 	}
-}
-
-// hasRecord reports whether a share of m, or one that it has voided or removed, has the record of key.
-func (m *model) hasRecord(key offsetKey) bool {
-	isRecord := func(s loggedShare) bool {
-		offsets := s.block.Stream
-		return offsets.Name == key.name && offsets.From <= key.offset && key.offset < offsets.To && s.partition == getRecordPartition(key.offset)
-	}
-	for s := range m.iterateShares {
-		if isRecord(*s) {
-			return true
-		}
-	}
-	return slices.ContainsFunc(m.voided, isRecord) || slices.ContainsFunc(m.removed, isRecord)
 }
 
 // checkStreams checks that exactly one shard has consumed each offset below endOffset, with its record. Only the
@@ -180,7 +245,9 @@ func (w *world) checkStreams(endOffset uint64) {
 			for _, g := range w.groups {
 				if m := g.nodes[g.clients.leader].applied.model; m.consumers[key] != (schema.OffsetRange{}) {
 					shards = append(shards, g.shard)
-					g.oracle.checkRecord(m, key)
+					if g.oracle.lacksRecord(m, key) {
+						g.fail("offset %d of %s is consumed with %s, but without its record", key.offset, key.name, m.consumers[key])
+					}
 				}
 			}
 			isReported := slices.ContainsFunc(placement.Doubled, func(r schema.OffsetRange) bool { return r.From <= key.offset && key.offset < r.To })
@@ -193,14 +260,6 @@ func (w *world) checkStreams(endOffset uint64) {
 				w.fail("shards %v have consumed offset %d of %s", shards, key.offset, name)
 			}
 		}
-	}
-}
-
-// checkRecord checks that an offset was consumed together with its record. A salvage or a history from part files can have
-// only some partitions of a batch, whose others oracle.checkRows accounts for.
-func (o *oracle) checkRecord(m *model, key offsetKey) {
-	if getRecordPartition(key.offset) != "" && !m.hasRecord(key) && !o.isOffsetReplayed[key] && !m.isRebuilt {
-		o.fail("offset %d of %s is consumed with %s, but without its record", key.offset, key.name, m.consumers[key])
 	}
 }
 

@@ -15,13 +15,12 @@ import (
 // history holds, and oracle_rows_test.go what the clients were told.
 type oracle struct {
 	*group
-	histories        map[historyKey]*history
-	positions        map[manifest.Position]*history // The entries that have been in the registry.
-	processes        map[manifest.ProcessID]*processFacts
-	contents         map[uint64][]insertRecord // Of each file that was built, by its attempt ID sum.
-	rows             map[rowKey]*rowFacts
-	isReplay         map[manifest.Ticket]bool // A salvage has reserved it.
-	isOffsetReplayed map[offsetKey]bool
+	histories map[historyKey]*history
+	positions map[manifest.Position]*history // The entries that have been in the registry.
+	processes map[manifest.ProcessID]*processFacts
+	contents  map[uint64][]insertRecord // Of each file that was built, by its attempt ID sum.
+	rows      map[rowKey]*rowFacts
+	isReplay  map[manifest.Ticket]bool // A salvage has reserved it.
 
 	// final is the applied history with the highest position, and acknowledged the highest that a client has learned.
 	final, acknowledged *history
@@ -64,7 +63,7 @@ func newOracle(g *group) *oracle {
 	return &oracle{
 		group: g, histories: map[historyKey]*history{{}: root}, positions: map[manifest.Position]*history{}, final: root, acknowledged: root,
 		processes: map[manifest.ProcessID]*processFacts{}, contents: map[uint64][]insertRecord{}, rows: map[rowKey]*rowFacts{},
-		isReplay: map[manifest.Ticket]bool{}, isOffsetReplayed: map[offsetKey]bool{},
+		isReplay: map[manifest.Ticket]bool{},
 	}
 }
 
@@ -227,7 +226,7 @@ func (o *oracle) maySupersede(later, earlier *history) bool {
 		return true // Not even a history from part files can lack an entry of the empty one.
 	}
 	hasNoInsert := earlier.model.clock.Count == 0 && !earlier.model.hasAdoptedParts && earlier.isBeforeStart
-	return later.maySupersede(earlier) || o.hasForgottenCreation && hasNoInsert
+	return later.maySupersede(earlier) || o.hasForgottenCreation && hasNoInsert || later.mayReplaceEmptyFork(earlier)
 }
 
 func (o *oracle) observeVerification(n *node) {

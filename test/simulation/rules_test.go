@@ -412,7 +412,7 @@ var mutations = []mutation{
 	{"replay-skips-drops", "replay-after-drop", rowsReturned, []edit{{
 		"protocol/replay/classify.go", "== manifest.Dropped && version >=", "== manifest.Dropped && false && version >=",
 	}, {
-		"protocol/replay/classify.go", "return Retried", "return \"\"",
+		"protocol/replay/classify.go", "addReason(Retried, ", "addReason(Retried, false && ",
 	}}},
 	{"replay-at-exact-version", "drop-during-replay", rowsReturned, []edit{{
 		"protocol/reservation/reserve.go", "request.IsVersionExact &&", "false &&",
@@ -420,10 +420,10 @@ var mutations = []mutation{
 	{"replay-defers-detached", "replay-of-detached-rows", "until r1 holds a file", []edit{{
 		"protocol/manifest/table.go", "visibility = Detached", "",
 	}}},
-	{"hold-detached-rows", "replay-of-detached-rows", "is held as retried", []edit{{"protocol/replay/classify.go", "case slices.ContainsFunc(absent, isDetached):", "case false && isDetached(absent[0]):"}}},
-	{"hold-without-sibling", "staged-sibling-of-lost-part", "until r2 holds a file", []edit{{"protocol/replay/classify.go", "if !history.isWhole(candidate) {", "if false {"}}},
+	{"hold-detached-rows", "replay-of-detached-rows", "is held as retried", []edit{{"protocol/replay/classify.go", "case slices.ContainsFunc(absent, history.isDetached):", "case false:"}}},
+	{"hold-without-sibling", "staged-sibling-of-lost-part", "until r2 holds a file", []edit{{"protocol/replay/classify.go", "if !candidate.isWhole(history.Table) {", "if false {"}}},
 	{"dropped-sibling-is-found", "sibling-dropped-on-abandoned-branch", "has 0 copies", []edit{{
-		"protocol/replay/classify.go", "return manifest.HashPartitionSet(ids) == expectedHash", "return false",
+		"protocol/manifest/partition_set.go", "return HashPartitionSet(ids) == expectedHash", "return false",
 	}}},
 	{"hold-after-drop-under-varying-key", "retry-dropped-in-other-partition", "has 1 copies", []edit{{"protocol/replay/classify.go", " || h.CanKeyVary ||", " ||"}}},
 	{"unacknowledged-is-not-replayed", "unacknowledged-insert-stays-absent", "has 1 copies", []edit{{"protocol/replay/classify.go", "return NeverAcknowledged", "return Logged"}}},

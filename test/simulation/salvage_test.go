@@ -114,7 +114,7 @@ func (r *salvageRun) replayBatches(batches []replay.Batch, finish func()) {
 	batch, isWithheld := batches[0], map[int]bool{}
 	blocks := slices.Clone(batch.Blocks)
 	for index := range blocks {
-		blocks[index] = batch.OfferBlock(index)
+		blocks[index] = batch.OfferBlock(index, r.history.Table)
 	}
 	run := &insertRun{group: r.group, decisions: insertion.New(blocks, r.history.Table.Version, true)}
 	run.isCanceled = func() bool { return r.process != r.owner }
@@ -139,7 +139,8 @@ func (r *salvageRun) replayBatches(batches []replay.Batch, finish func()) {
 				r.holdFiles(batch.Sources[index], replay.Conflict)
 			} else if result.Kind == insertion.RefusedRange {
 				if result.Range.Cause != manifest.UndecidedRange {
-					r.holdFiles(batch.Sources[index], replay.GetRangeReason(result.Range))
+					candidate := batch.GetCandidate(index, manifest.Verdict{Kind: manifest.RefusedRange, Range: result.Range})
+					r.holdFiles(batch.Sources[index], replay.ClassifyInsert(candidate, r.history).Reason)
 				}
 			} else if decision := replay.ClassifyInsert(batch.GetSavedCandidate(index, result.DetachedPartition), r.history); decision.Action == replay.Hold {
 				r.holdFiles(batch.Sources[index], decision.Reason)
@@ -228,7 +229,8 @@ func (r *salvageRun) removeHeldFiles() {
 		}
 		for _, record := range r.contents[file.Name] {
 			row := r.oracle.getRow(record.key)
-			row.isSetAside = row.isSetAside || row.isUndecidable && slices.Contains([]replay.Reason{replay.Conflict, replay.Overlap, replay.Superseded}, r.reasons[file])
+			row.isHeldForOffsets = row.isHeldForOffsets || r.reasons[file] == replay.Overlap || r.reasons[file] == replay.Misplaced
+			row.isSetAside = row.isSetAside || row.isUndecidable && (r.reasons[file] == replay.Conflict || r.reasons[file] == replay.Overlap)
 		}
 	}
 	r.recordCoverage("salvage command")

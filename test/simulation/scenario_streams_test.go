@@ -22,6 +22,7 @@ var streamScenarios = []scenario{
 	{name: "overlap-with-withdrawn-entry", run: runOverlapWithWithdrawnEntry},
 	{name: "batch-after-drop", run: runBatchAfterDrop},
 	{name: "salvage-overlaps-resent-batch", holdsInserts: true, run: runSalvageOverlapsResentBatch},
+	{name: "resent-batch-is-dropped-beside-detached-one", holdsInserts: true, run: runResentBatchIsDroppedBesideDetachedOne},
 	{name: "voided-batch-returns", run: runVoidedBatchReturns},
 	{name: "overlap-beside-voided-rows", destroysRows: true, holdsInserts: true, run: runOverlapBesideVoidedRows},
 	{name: "fork-misses-drop-of-batch", run: runForkMissesDropOfBatch},
@@ -56,15 +57,21 @@ var streamMutations = []mutation{
 	{"stream-one-entry", "batches-overlap-in-one-entry", consumedAgain, []edit{{verdictPath, "if slices.ContainsFunc(c[offsets.Name], offsets.Overlaps) {", "if false {"}}},
 	{"stream-withdrawn", "overlap-with-withdrawn-entry", "passes offset", []edit{{verdictPath, " && current.Range.Gap.From >= reserved.Gap.From", ""}}},
 	{"stream-never-partial", "batch-after-drop", consumedAgain, []edit{{verdictPath, "return manifest.Verdict{Kind: manifest.DuplicateBlock} // A producer", "return byID //"}}},
-	{"stream-salvage", "salvage-overlaps-resent-batch", consumedAgain, []edit{{verdictPath, " && (hasRows || s.hasLogged(block, indexed))", ""}}},
-	{"stream-voided-batch", "voided-batch-returns", "has 0 copies", []edit{{verdictPath, "(hasRows || s.hasLogged(block, indexed))", "hasRows"}}},
-	{"stream-superseded", "overlap-beside-voided-rows", "holds", []edit{{verdictPath, " && s.State.VoidedAt == 0", ""}}},
+	{"stream-salvage", "salvage-overlaps-resent-batch", consumedAgain, []edit{{verdictPath, " && (hasRows || isPartial || s.hasLogged(block, indexed))", ""}}},
+	{"stream-voided-batch", "voided-batch-returns", "has 0 copies", []edit{{verdictPath, " || s.hasLogged(block, indexed)", ""}}},
+	{"stream-superseded", "overlap-beside-voided-rows", "holds", []edit{{verdictPath, "s.State.VoidedAt != 0 || ", ""}}},
+	{"stream-superseded-while-detached", "resent-batch-is-dropped-beside-detached-one", "holds a file", []edit{{
+		"protocol/replay/classify.go", "if slices.ContainsFunc(candidate.Shares, h.isDetached) {", "if false {",
+	}}},
+	{"stream-superseded-after-drop", "resent-batch-is-dropped-beside-detached-one", "lacks the saved", []edit{{
+		"protocol/replay/classify.go", "if !slices.ContainsFunc(candidate.Shares, h.hasSurvivedDrop) {", "if true {",
+	}}},
 	{"stream-missed-drop", "fork-misses-drop-of-batch", notPaused, []edit{{recoveryPath, "case mayLackEntries && (", "case false && ("}}},
 	{"stream-earlier-resume", "fork-misses-drop-of-batch", notPaused, []edit{{recoveryPath, "table.Streams.ResumedVersion > state.StreamPause.Version", "table.Streams.ResumedVersion > 0"}}},
 	{"stream-rebuilt-pause", "from-parts-with-overlapping-batches", notPaused, []edit{{recoveryPath, "case state.NeedsInspection():", "case false:"}}},
 	{"stream-rebuilt-overlap", "from-parts-with-overlapping-batches", "from part files has offset .* twice", []edit{{"protocol/inventory/rebuild.go", " || isOverlapping[part]", ""}}},
 	{"stream-rebuilt-offsets", "from-parts-with-overlapping-batches", consumedAgain, []edit{{
-		"protocol/replication/streams.go", "change.Consumed = g.indexing.inspection.Batches.ListUnlogged(g.manifest)", "",
+		"protocol/replication/streams.go", "change.Consumed, change.PartialBatches = adoption.Consumed, adoption.PartialBatches", "",
 	}}},
 	{"stream-unadopted", "from-parts-with-overlapping-batches", consumedAgain, []edit{{"protocol/manifest/streams.go", " && slices.ContainsFunc(write.Partitions, isAdopted)", " && isAdopted != nil"}}},
 	{"stream-adopted", "adopted-batch-is-voided", "has 0 copies", []edit{{"protocol/manifest/streams.go", "m.HasAdoptedBatches = true", ""}}},
@@ -242,6 +249,17 @@ func runSalvageOverlapsResentBatch(s *script, r1, r2, r3 *node) {
 	s.waitForSync(r3, r1, r2)
 	s.checkHeld(r2, replay.Overlap)
 	s.checkCopies(last, "3", 1)
+}
+
+// The drop spares the abandoned batch, which is then the only copy of its records.
+func runResentBatchIsDroppedBesideDetachedOne(s *script, r1, r2, r3 *node) {
+	forkAfter(s, r1, r2, r3, func() { s.saveBatch(0, 2) })
+	s.execute("ALTER TABLE t DETACH PARTITION 3")
+	s.saveBatch(0, 3)
+	r2.start()
+	s.waitForSync(r3, r1, r2)
+	s.checkHeld(r2, replay.Detached)
+	s.execute("ALTER TABLE t DROP PARTITION 3")
 }
 
 // voidLastBatch gives up a batch that only r2, which is down, has.

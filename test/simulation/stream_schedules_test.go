@@ -1,6 +1,9 @@
 package simulation
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 // streamProfiles has each of profiles, and those in which streams move between shards whose histories fork.
 var streamProfiles = append([]profile{
@@ -15,6 +18,7 @@ var streamProfiles = append([]profile{
 var requiredStreamOccurrences = []string{
 	"overlap", "duplicate batch", "batch without rows", "misplaced batch", "released batch", "paused batch", "undecided batch", "moved stream",
 	"replayed batch", "rebuilt offsets", "superseded salvage", "overlap salvage", "fork", "void", "drop", "expired row", "forced generation",
+	"completed batch", "resent batch",
 }
 
 func newStreamSchedule(seed uint64) *world {
@@ -26,4 +30,15 @@ func newStreamSchedule(seed uint64) *world {
 // TestStreamSchedules runs a quarter of -schedules.
 func TestStreamSchedules(t *testing.T) {
 	runSchedules(t, newStreamSchedule, max(*scheduleCount/4, 1), requiredStreamOccurrences)
+}
+
+// These seeds have shown a violation, which the journal describes.
+func TestRegressionStreamSchedules(t *testing.T) {
+	for seed, profileName := range map[uint64]string{112793: "moves and repeated forks", 117722: "all faults", 118151: "moves and lost DDL"} {
+		faults := streamProfiles[slices.IndexFunc(streamProfiles, func(p profile) bool { return p.name == profileName })]
+		faults.hasStreams = true
+		if failure := newWorld(seed, faults).run(); failure != "" {
+			t.Errorf("violation with seed %d, profile %q: %s", seed, profileName, failure)
+		}
+	}
 }

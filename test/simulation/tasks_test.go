@@ -203,7 +203,7 @@ func (n *node) indexFiles(request *replication.IndexRequest, contents [][]insert
 		for _, record := range records {
 			writes = append(writes, request.GetBlockWrite(request.Files[index], record.block))
 			record.observeIndexing(request.Clock)
-			inspection.AddBatch(index, record.block.Stream)
+			inspection.AddBatch(index, record.block.BlockIdentity, record.tableVersion)
 		}
 		inspection.Versions = append(inspection.Versions, namedFile{records: records}.readInserts().GetVersion())
 	}

@@ -122,9 +122,8 @@ func TestFromPartsRebuildsOffsets(t *testing.T) {
 	f.requireResult("SELECT count(), uniqExact(id) FROM events WHERE stream = 's'", "12\t12")
 }
 
-// The row of offset 0 is in no file, so the one of offset 1 is the remainder of a batch.
-func TestOmittedPartialBatchCanBeSentAgain(t *testing.T) {
-	t.Parallel()
+// startWithPartialBatch returns a cluster without journals. The row of offset 0 is in no file, so the one of offset 1 is the remainder of a batch.
+func startWithPartialBatch(t *testing.T) *fixture {
 	f := startFixture(t, 1)
 	f.save("s", 0, 2)
 	for _, node := range f.Nodes {
@@ -140,6 +139,29 @@ func TestOmittedPartialBatchCanBeSentAgain(t *testing.T) {
 	}
 	f.wipeRegistry()
 	f.startNodes(f.Nodes...)
+	return f
+}
+
+func TestKeptPartialBatchIsCompletedByItsRepeat(t *testing.T) {
+	t.Parallel()
+	f := startWithPartialBatch(t)
+	f.waitForCommand("restore --from-parts --keep-unproven", 0, "")
+	f.query("ALTER TABLE events RESUME STREAMS")
+	f.save("s", 2, 4)
+	const columns = "next_offset, gap_end, length(gaps), length(partial_batches)"
+	f.requireResult(selectStream(columns, "s"), "0\t2\t1\t1")
+	f.requireError(buildBatch("s", 0, 3), errcode.IncorrectData, "batch_from=0 and batch_to=2")
+	otherValues := buildBatch("s", 0, 2)
+	otherValues.Data = []byte("s\t8\ns\t9\n")
+	f.requireError(otherValues, errcode.IncorrectData, "batch_from=0 and batch_to=2")
+	f.save("s", 0, 2)
+	f.requireOffsets("s", 0, 4)
+	f.requireResult(selectStream(columns, "s"), "4\t\\N\t0\t0")
+}
+
+func TestOmittedPartialBatchCanBeSentAgain(t *testing.T) {
+	t.Parallel()
+	f := startWithPartialBatch(t)
 	f.waitForCommand("restore --table default.events --from-parts --omit-unproven 1", 0, "")
 	f.query("ALTER TABLE events RESUME STREAMS")
 	if f.save("s", 0, 2).Duplicate {

@@ -50,7 +50,7 @@ func (e *Engine) listStreams(ctx context.Context, request query.VirtualRead) ([]
 
 func (e *Engine) defineStreams() *query.VirtualTable {
 	type row = streamRow
-	formatRanges := func(ranges schema.OffsetSet) []string { return column.MapSlice(ranges, schema.OffsetRange.String) }
+	formatRanges := func(ranges []schema.OffsetRange) []string { return column.MapSlice(ranges, schema.OffsetRange.String) }
 	hasSourceEnd := func(r row) bool { return r.item.SourceEndOffset != 0 }
 	return newVirtualTable(e.listStreams, prependTableColumns([]rowColumn[row]{
 		stringColumn("name", func(r row) string { return r.item.Name }),
@@ -59,6 +59,7 @@ func (e *Engine) defineStreams() *query.VirtualTable {
 		uint64Column("first_offset", func(r row) uint64 { return r.item.GetFirstOffset() }),
 		uint64Column("end_offset", func(r row) uint64 { return r.item.Closed.GetEnd() }),
 		stringArrayColumn("gaps", func(r row) []string { return formatRanges(r.item.ListGaps()) }),
+		stringArrayColumn("partial_batches", func(r row) []string { return formatRanges(r.item.PartialBatches) }),
 		uint64Column("skipped_to", func(r row) uint64 { return r.item.SkippedTo }),
 		nullableColumn(uint64Column("lag", func(r row) uint64 { return r.item.GetLag() }), hasSourceEnd),
 		uint32Column("shard", func(r row) int { return r.item.GetOpenSegment().Shard }),

@@ -139,8 +139,9 @@ func (i *Insertion) CreateCommit(grant replication.Reply, parts []Part) *replica
 		i.isWritten[offset] = partIndexes[offset] != nil || verdict.Kind == manifest.NewBlock && isWithoutRows(block)
 		switch {
 		case i.isWritten[offset]:
-			commit.Insert.Blocks = append(commit.Insert.Blocks,
-				manifest.InsertedBlock{ID: block.ID, BlockIdentity: block.BlockIdentity, Parts: partIndexes[offset], BlockOrigin: block.GetOrigin()})
+			commit.Insert.Blocks = append(commit.Insert.Blocks, manifest.InsertedBlock{
+				ID: block.ID, BlockIdentity: block.BlockIdentity, Parts: partIndexes[offset], IsPartial: block.IsPartial, BlockOrigin: block.GetOrigin(),
+			})
 		case verdict.Kind == manifest.RefusedRange:
 			i.results[offset] = Result{Kind: RefusedRange, Range: verdict.Range, MayBeWritten: i.mayBeWritten[offset] && !verdict.Range.IsFinal()}
 		case verdict.HasOtherSeed:

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/stream"
 )
@@ -75,9 +74,12 @@ type Inspection struct {
 }
 
 // AddBatch takes an insert record of Files[fileIndex].
-func (i *Inspection) AddBatch(fileIndex int, offsets schema.StreamRange) {
-	if !offsets.IsZero() {
-		i.Batches.Add(fileIndex, i.Files[fileIndex].Max, offsets)
+func (i *Inspection) AddBatch(fileIndex int, block manifest.BlockIdentity, tableVersion uint64) {
+	if file := i.Files[fileIndex]; !block.Stream.IsZero() {
+		i.Batches.Add(block.Stream.Name, stream.BatchRecord{
+			OffsetRange: block.Stream.OffsetRange, PartitionCount: block.PartitionCount, PartitionSetHash: block.PartitionSetHash,
+			TableVersion: tableVersion, FileIndex: fileIndex, Partition: file.Partition, LastBlock: file.Max,
+		})
 	}
 }
 

@@ -60,8 +60,10 @@ func (m *Manifest) applyInsert(entry *Entry) []string {
 		})
 		changed[index] = part.Partition
 	}
-	for _, offsets := range entry.Insert.ListStreamRanges() {
-		m.addConsumed(offsets.Name, offsets.Tag, offsets.OffsetRange)
+	for index := range entry.Insert.Blocks {
+		if block := &entry.Insert.Blocks[index]; !block.Stream.IsZero() {
+			m.applyBatch(entry.Insert, block)
+		}
 	}
 	return changed
 }
@@ -106,7 +108,7 @@ func (m *Manifest) applyDrop(ranges []Range, isExpired bool) (changed []string) 
 func (m *Manifest) applyVoid(voids []Void) (changed []string) {
 	m.recordViewDoubt()
 	if m.VoidedAt = m.Index(); m.NeedsInspection() {
-		m.Consumed, m.EndTags = nil, nil // They are read again from the remaining files.
+		m.Consumed, m.PartialBatches, m.EndTags = nil, nil, nil // They are read again from the remaining files.
 	}
 	for _, void := range voids {
 		partition, start, end, found := m.findExactParts(void.Range)

@@ -87,6 +87,8 @@ type Block struct {
 	// IsFromFile marks a batch of a stream that a salvage or a backup offers. SourcePosition is that of such a file, or zero.
 	IsFromFile     bool     `cbor:"70,keyasint,omitempty"`
 	SourcePosition Position `cbor:"71,keyasint,omitzero"`
+	// IsPartial says that those files lack partitions of the batch which no drop has removed. The leader gets it only with the commit.
+	IsPartial bool `cbor:"-"`
 	// SourceEndOffset, if not 0, is the end of the stream at its source. The leader keeps it in memory, as a measure of the lag.
 	SourceEndOffset uint64 `cbor:"72,keyasint,omitempty"`
 }

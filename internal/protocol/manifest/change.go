@@ -45,6 +45,8 @@ type Change struct {
 	Expired []Range `cbor:"9,keyasint,omitempty"`
 	// Consumed lists offsets that the files of a history from part files have.
 	Consumed []schema.StreamRange `cbor:"20,keyasint,omitempty"`
+	// PartialBatches lists those batches in the files that lack partitions.
+	PartialBatches []PartialBatch `cbor:"22,keyasint,omitempty"`
 	// StreamPause, if not zero, replaces Summary.StreamPause.
 	StreamPause StreamPause `cbor:"21,keyasint,omitzero"`
 	Views       Views       `cbor:"100,keyasint,omitzero"`

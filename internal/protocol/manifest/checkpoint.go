@@ -26,6 +26,7 @@ type chunk struct {
 	Partitions      []partitionSection `cbor:"4,keyasint,omitempty"`
 	Streams         []streamSection    `cbor:"5,keyasint,omitempty"`
 	UnadoptedRanges []Range            `cbor:"6,keyasint,omitempty"`
+	PartialBatches  []PartialBatch     `cbor:"7,keyasint,omitempty"`
 }
 
 // partitionSection holds up to partsPerSection parts. Only a partition's first section has tombstones.
@@ -54,7 +55,7 @@ func (w *chunkWriter) finishItem(name string, sizeBytes int) {
 }
 
 func (w *chunkWriter) flush() {
-	if w.current.Partitions != nil || w.current.Streams != nil {
+	if w.current.Partitions != nil || w.current.Streams != nil || w.current.PartialBatches != nil {
 		w.chunks = append(w.chunks, EncodeValue(w.current))
 	}
 	w.current, w.sizeBytes = chunk{}, 0
@@ -114,6 +115,9 @@ func Decode(chunks [][]byte) (*Manifest, error) {
 		m.UnadoptedRanges = append(m.UnadoptedRanges, decoded.UnadoptedRanges...)
 		for _, section := range decoded.Streams {
 			m.addConsumed(section.Name, section.EndTag, section.Consumed...)
+		}
+		for _, batch := range decoded.PartialBatches {
+			m.setPartialBatch(batch, false)
 		}
 		for _, section := range decoded.Partitions {
 			partition := m.EnsurePartition(section.ID)
@@ -180,6 +184,7 @@ func unpackParts(parts []Part, data []byte) ([]Part, bool) {
 // GetDigest returns a hash of the definition, the expected parts, the tombstones and the consumed offsets. The attempt IDs of the
 // parts stand for their inserts. Epochs and positions are left out, so a restore does not change it.
 func (m *Manifest) GetDigest() Hash {
-	content := Manifest{Summary: Summary{Version: m.Version, MergesStopped: m.MergesStopped}, Definition: m.Definition, Partitions: m.Partitions, Consumed: m.Consumed}
+	content := Manifest{Summary: Summary{Version: m.Version, MergesStopped: m.MergesStopped}, Definition: m.Definition, Partitions: m.Partitions}
+	content.Consumed, content.PartialBatches = m.Consumed, m.PartialBatches
 	return HashBytes(slices.Concat(content.Encode()...))
 }

@@ -112,6 +112,8 @@ type InsertedBlock struct {
 	ID schema.BlockID `cbor:"10,keyasint"`
 	// Parts holds indexes into Insert.Parts. They are fewer than PartitionCount if other partitions are saved already, or lost.
 	Parts []int `cbor:"11,keyasint"`
+	// IsPartial is that of the Block.
+	IsPartial bool `cbor:"12,keyasint,omitempty"`
 	BlockOrigin
 }
 

@@ -85,6 +85,8 @@ type Manifest struct {
 	Partitions map[string]*Partition
 	// Consumed holds the offsets that the entries have consumed, by stream. Drops and voids never shrink it after the inspection of a history from part files.
 	Consumed map[string]schema.OffsetSet
+	// PartialBatches holds, by stream and sorted, the batches within Consumed that producers have to send again.
+	PartialBatches map[string][]PartialBatch
 	// EndTags holds the schema.StreamRange.Tag of the highest consumed offset of each stream, unless it is 0.
 	EndTags map[string]uint32
 	// UnadoptedRanges holds what a history from part files had voided when it took Consumed from the other files.

@@ -54,6 +54,9 @@ func (m *Manifest) applyStreamChange(change *Change) {
 	for _, offsets := range change.Consumed {
 		m.addConsumed(offsets.Name, offsets.Tag, offsets.OffsetRange)
 	}
+	for _, batch := range change.PartialBatches {
+		m.setPartialBatch(batch, false)
+	}
 	if !m.NeedsInspection() || change.Version == 0 || m.Consumed == nil {
 		return
 	}
@@ -77,22 +80,18 @@ func (m *Manifest) HasConsumedWith(write BlockWrite) bool {
 	return m.HasAdoptedBatches && m.Contains(write.Position) && !write.isOlderThan(m.RebuiltIn) && slices.ContainsFunc(write.Partitions, isAdopted)
 }
 
-// ListStreamRanges returns the offsets that the insert consumes.
-func (i *Insert) ListStreamRanges() (ranges []schema.StreamRange) {
-	for index := range i.Blocks {
-		if offsets := i.Blocks[index].Stream; !offsets.IsZero() {
-			ranges = append(ranges, offsets)
-		}
-	}
-	return ranges
-}
-
 func (w *chunkWriter) addStreams(m *Manifest) {
 	const maxRangeBytes = 21
 	for _, name := range slices.Sorted(maps.Keys(m.Consumed)) {
 		for ranges := range slices.Chunk(m.Consumed[name], rangesPerSection) {
 			w.current.Streams = append(w.current.Streams, streamSection{Name: name, Consumed: ranges, EndTag: m.EndTags[name]})
 			w.finishItem(name, maxRangeBytes*len(ranges))
+		}
+		for _, batch := range m.PartialBatches[name] {
+			w.current.PartialBatches = append(w.current.PartialBatches, batch)
+			if w.sizeBytes += batch.EstimateBytes(); w.sizeBytes >= targetChunkBytes {
+				w.flush()
+			}
 		}
 	}
 	w.flush()
@@ -115,18 +114,19 @@ const (
 	UndecidedRange // An earlier batch of the reservation overlaps it, or the leader's catalog is behind. A retry decides it.
 	TooManyStreams
 	TooManyGaps
+	PartialRange // It begins within a PartialBatch, and has other boundaries, values or partitions.
 )
 
 // RangeRefusal is the verdict RefusedRange.
 type RangeRefusal struct {
 	Cause RangeCause `cbor:"1,keyasint,omitempty"`
 	// Gap is the first run of unconsumed offsets from the start of an overlapping or conflicting batch. It is empty, and at
-	// the end of the segment, if that has none.
+	// the end of the segment, if that has none. For PartialRange it is the partial batch.
 	Gap   schema.OffsetRange `cbor:"2,keyasint,omitzero"`
 	Pause PauseCause         `cbor:"3,keyasint,omitempty"`
 }
 
 // IsFinal reports whether the refusal states that offsets are consumed, so that no attempt of the batch can be logged any more.
 func (r RangeRefusal) IsFinal() bool {
-	return r.Cause == OverlappingRange || r.Cause == ConflictingRange || r.Cause == SupersededRange
+	return r.Cause == OverlappingRange || r.Cause == ConflictingRange || r.Cause == SupersededRange || r.Cause == PartialRange
 }

@@ -125,19 +125,16 @@ type Decision struct {
 // ClassifyInsert writes an insert only with proof that it was logged, is whole, and cannot have been removed since.
 // An operator's approval replaces that proof, but never doubles a block ID or exposes detached rows.
 func ClassifyInsert(candidate Candidate, history History) Decision {
-	absent := slices.DeleteFunc(candidate.ListAbsentShares(), func(share Share) bool { return history.isSettled(share, candidate.Verdict) })
-	isDetached := func(share Share) bool {
-		return history.Table.GetVisibility(share.File.Partition, share.File.GetVersion()) == manifest.Detached
-	}
+	absent := history.listUnsettledShares(candidate)
 	// The group can have such a share as a visible retry, which a drop would remove although it spares the share.
 	mayBeVisible := func(share Share) bool {
-		return isDetached(share) && share.File.Partition != candidate.Verdict.DetachedPartition
+		return history.isDetached(share) && share.File.Partition != candidate.Verdict.DetachedPartition
 	}
 	switch kind := candidate.Verdict.Kind; {
 	case !slices.ContainsFunc(candidate.Shares, func(share Share) bool { return !history.isSettled(share, candidate.Verdict) }):
 		return Decision{Hold, Dropped}
 	case kind == manifest.RefusedRange:
-		return Decision{Hold, GetRangeReason(candidate.Verdict.Range)}
+		return Decision{Hold, history.getRangeReason(candidate)}
 	case kind == manifest.ConflictBlock || kind == manifest.MovedBlock || kind == manifest.AmbiguousBlock:
 		return Decision{Hold, Conflict}
 	case len(absent) == 0 && candidate.HasOtherAttempt:
@@ -146,39 +143,83 @@ func ClassifyInsert(candidate Candidate, history History) Decision {
 		return Decision{Hold, Detached}
 	case len(absent) == 0:
 		return Decision{Action: Skip}
-	case slices.ContainsFunc(absent, isDetached):
+	case slices.ContainsFunc(absent, history.isDetached):
 		return Decision{Hold, Detached}
 	case candidate.IsApproved:
 		return Decision{Action: Write}
 	}
-	var reason, earlierReason Reason
-	for _, share := range absent { // Any other reason would hide from the operator that a replay can double rows of a view.
-		if history.findViewDoubt(share, candidate.Verdict) == Counted {
-			return Decision{Hold, Counted}
-		}
-		reason, earlierReason = cmp.Or(reason, history.findDoubt(share, candidate.Verdict)), cmp.Or(earlierReason, share.File.HoldReason)
-	}
-	if !history.isWhole(candidate) {
-		reason = cmp.Or(reason, Incomplete)
+	if reasons := listDoubts(candidate, history); reasons != nil {
+		return Decision{Hold, reasons[0]}
 	}
 	// The operator can have sent a held insert again under another token, so only a command writes it.
-	if reason = cmp.Or(reason, earlierReason); reason != "" {
-		return Decision{Hold, reason}
+	if index := slices.IndexFunc(absent, func(share Share) bool { return share.File.HoldReason != "" }); index >= 0 {
+		return Decision{Hold, absent[index].File.HoldReason}
 	}
 	return Decision{Action: Write}
 }
 
-// GetRangeReason returns why salvage keeps the files of a batch that the group has refused.
-func GetRangeReason(refusal manifest.RangeRefusal) Reason {
-	switch refusal.Cause {
+// ListReasons returns reason, for which ClassifyInsert holds candidate, and every doubt that an approval would override with it.
+func ListReasons(candidate Candidate, history History, reason Reason) ReasonList {
+	reasons := []Reason{reason}
+	if candidate.IsApproved = true; ClassifyInsert(candidate, history).Action == Write {
+		doubts := listDoubts(candidate, history)
+		// A review does not know which inserts were discarded.
+		if slices.ContainsFunc(candidate.Shares, func(share Share) bool { return share.File.HoldReason == Reappeared }) && !slices.Contains(doubts, Reappeared) {
+			doubts = append(doubts, Reappeared)
+		}
+		reasons = append(reasons, slices.DeleteFunc(doubts, func(doubt Reason) bool { return doubt == reason })...)
+	}
+	return MakeReasonList(reasons...)
+}
+
+// listDoubts returns every reason for which a replay of the absent shares of candidate needs an operator's approval.
+func listDoubts(candidate Candidate, history History) (reasons []Reason) {
+	for _, share := range history.listUnsettledShares(candidate) {
+		for _, reason := range history.listShareDoubts(share, candidate.Verdict) {
+			if !slices.Contains(reasons, reason) {
+				reasons = append(reasons, reason)
+			}
+		}
+	}
+	if !candidate.isWhole(history.Table) {
+		reasons = append(reasons, Incomplete)
+	}
+	return reasons
+}
+
+// getRangeReason returns why salvage keeps the files of a batch that the group has refused.
+func (h History) getRangeReason(candidate Candidate) Reason {
+	switch candidate.Verdict.Range.Cause {
 	case manifest.SupersededRange:
-		return Superseded
+		// A drop spares a detached share, but removes the batch that has replaced it.
+		if slices.ContainsFunc(candidate.Shares, h.isDetached) {
+			return Detached
+		}
+		if !slices.ContainsFunc(candidate.Shares, h.hasSurvivedDrop) {
+			return Superseded
+		}
 	case manifest.MisplacedRange, manifest.ReleasedRange:
 		return Misplaced
 	case manifest.PausedRange:
 		return Paused
 	}
 	return Overlap
+}
+
+// listUnsettledShares returns the shares that a replay of candidate would write.
+func (h History) listUnsettledShares(candidate Candidate) []Share {
+	return slices.DeleteFunc(candidate.ListAbsentShares(), func(share Share) bool { return h.isSettled(share, candidate.Verdict) })
+}
+
+func (h History) isDetached(share Share) bool {
+	return h.Table.GetVisibility(share.File.Partition, share.File.GetVersion()) == manifest.Detached
+}
+
+// hasSurvivedDrop reports whether the partition of share was dropped after its insert.
+func (h History) hasSurvivedDrop(share Share) bool {
+	return slices.ContainsFunc(h.Table.ListOperationsAfter(share.TableVersion), func(operation manifest.PartitionOperation) bool {
+		return operation.Kind == manifest.DropPartition && operation.AffectsRows(share.File.Partition)
+	})
 }
 
 // ListAbsentShares returns the shares that the group lacks.
@@ -188,80 +229,46 @@ func (c Candidate) ListAbsentShares() []Share {
 	})
 }
 
-// findDoubt returns why nothing proves that share belongs in the table, or the empty reason.
-func (h History) findDoubt(share Share, verdict manifest.Verdict) Reason {
-	file, version := share.File, share.File.GetVersion()
+// listShareDoubts returns why nothing proves that share belongs in the table.
+func (h History) listShareDoubts(share Share, verdict manifest.Verdict) (reasons []Reason) {
+	file := share.File
+	addReason := func(reason Reason, applies bool) {
+		if applies {
+			reasons = append(reasons, reason)
+		}
+	}
+	version, viewDoubt := file.GetVersion(), h.findViewDoubt(share, verdict)
+	addReason(Counted, viewDoubt == Counted)
 	if file.Evidence != Logged {
 		// The other partitions of a partial block prove that some attempt was committed. That can be of any earlier version.
-		version = h.Table.OperationsAfter
-		completesInsert := file.Evidence == OnlyStaged && verdict.Kind == manifest.PartialBlock && version == 0 && !h.Table.HasOperationOn(file.Partition)
-		if !completesInsert {
-			return Unlogged
+		completesInsert := file.Evidence == OnlyStaged && verdict.Kind == manifest.PartialBlock && h.Table.OperationsAfter == 0 && !h.Table.HasOperationOn(file.Partition)
+		if addReason(Unlogged, !completesInsert); completesInsert {
+			version = 0
 		}
 	}
 	// A drop spares a detached share, and one in another partition, but removes the retry that has replaced it.
 	canDropRetry := func(operation manifest.PartitionOperation) bool {
 		return operation.Kind == manifest.DropPartition && (operation.AffectsRows(file.Partition) || h.CanKeyVary || share.Block.HasAssignmentHash)
 	}
-	switch doubt := h.Table.FindDoubt(file.Partition, version); {
-	case h.WasDiscarded != nil && h.WasDiscarded(share):
-		return Reappeared
-	case h.MayBeArchive != nil && h.MayBeArchive(share.GetOriginalVersion()):
-		return Archive
-	case h.findViewDoubt(share, verdict) != "":
-		return Uncounted
-	case doubt == manifest.MayHaveExpired:
-		return Expired
-	case doubt != manifest.NoDoubt:
-		return Undated
-	case slices.ContainsFunc(h.Table.ListOperationsAfter(share.TableVersion), canDropRetry):
-		return Retried
-	case h.HasDroppedVaryingDefault && share.Block.HasContentID() && share.TableVersion < h.Table.FenceVersion:
-		return Unmatched
-	case h.MayHaveUnlinkedRetry && identity.MayHaveFallbackTokenID(share.Block) && share.TableVersion < h.Table.FenceVersion:
-		return Unmatched
-	}
-	return ""
+	doubt := h.Table.FindDoubt(file.Partition, version)
+	mayHaveOtherID := h.HasDroppedVaryingDefault && share.Block.HasContentID() || h.MayHaveUnlinkedRetry && identity.MayHaveFallbackTokenID(share.Block)
+	addReason(Reappeared, h.WasDiscarded != nil && h.WasDiscarded(share))
+	addReason(Archive, h.MayBeArchive != nil && h.MayBeArchive(share.GetOriginalVersion()))
+	addReason(Uncounted, viewDoubt == Uncounted)
+	addReason(Expired, doubt == manifest.MayHaveExpired)
+	addReason(Undated, doubt != manifest.MayHaveExpired && doubt != manifest.NoDoubt)
+	addReason(Retried, viewDoubt != Uncounted && slices.ContainsFunc(h.Table.ListOperationsAfter(share.TableVersion), canDropRetry))
+	addReason(Unmatched, mayHaveOtherID && share.TableVersion < h.Table.FenceVersion)
+	return reasons
 }
 
-// isWhole reports whether each partition of candidate has a share, is in the group, or was dropped since the insert.
-func (h History) isWhole(candidate Candidate) bool {
-	found, version := slices.Concat(candidate.Verdict.SavedPartitions, candidate.Verdict.ExpiredPartitions), candidate.Shares[0].TableVersion
-	for _, share := range candidate.Shares {
+// isWhole reports whether each partition of c has a share, is in the group, or was dropped from table since the insert.
+func (c Candidate) isWhole(table *manifest.Table) bool {
+	found, version := slices.Concat(c.Verdict.SavedPartitions, c.Verdict.ExpiredPartitions), c.Shares[0].TableVersion
+	for _, share := range c.Shares {
 		found, version = append(found, share.File.Partition), min(version, share.TableVersion)
 	}
-	found = slices.Compact(slices.Sorted(slices.Values(found)))
-	absentCount := int(candidate.Block.PartitionCount) - len(found)
-	if absentCount <= 0 {
-		return true
-	}
-	var dropped []string
-	for _, operation := range h.Table.ListOperationsAfter(version) {
-		if operation.Kind == manifest.DropPartition && h.Table.GetVisibility(operation.Partition, version) == manifest.Dropped {
-			dropped = append(dropped, operation.Partition)
-		}
-	}
-	dropped = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(dropped))), func(id string) bool { return slices.Contains(found, id) })
-	remainingSteps := maxSubsetSteps
-	return hasPartitionSet(found, dropped, absentCount, candidate.Block.PartitionSetHash, &remainingSteps)
-}
-
-// maxSubsetSteps bounds hasPartitionSet. The hash has 32 bits, so the probability of a false match is below one in a million.
-const maxSubsetSteps = 4096
-
-// hasPartitionSet reports whether ids and addedCount of options form a set with expectedHash. A record names its partitions
-// only by that hash, and a replica has deleted the files of those that were dropped.
-func hasPartitionSet(ids, options []string, addedCount int, expectedHash uint32, remainingSteps *int) bool {
-	if addedCount == 0 {
-		return manifest.HashPartitionSet(ids) == expectedHash
-	}
-	for index := 0; index+addedCount <= len(options) && *remainingSteps > 0; index++ {
-		*remainingSteps--
-		if hasPartitionSet(append(ids, options[index]), options[index+1:], addedCount-1, expectedHash, remainingSteps) {
-			return true
-		}
-	}
-	return false
+	return table.HasAllPartitions(c.Block.BlockIdentity, found, version)
 }
 
 // SortByEvidence puts first the files from which PlanBatches is to take a share that several have.
@@ -274,6 +281,9 @@ func SortByEvidence(files []*File) {
 func (f *File) ChooseStoredReason(reason Reason, state *manifest.Manifest) Reason {
 	if f.Evidence == NeverAcknowledged && state.ForcedIn == 0 && state.RebuiltIn == 0 && state.VoidedAt == 0 {
 		return Unsaved
+	}
+	if f.Evidence != Logged && reason.IsHeld() { // Only the name keeps the evidence. Each review finds the other reasons again.
+		return Unlogged
 	}
 	return reason
 }

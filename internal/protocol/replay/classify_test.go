@@ -12,6 +12,15 @@ type classifyCase struct {
 	History
 }
 
+func newClassifyCase() *classifyCase {
+	c := &classifyCase{History: History{Table: &manifest.Table{Version: 2}}}
+	c.Block.PartitionCount, c.Block.PartitionSetHash = 2, manifest.HashPartitionSet([]string{"a", "b"})
+	for _, partition := range []string{"a", "b"} {
+		c.Shares = append(c.Shares, Share{Insert{Block: c.Block, TableVersion: 2}, &File{Partition: partition, ScannedVersion: 2}})
+	}
+	return c
+}
+
 func (c *classifyCase) addOperation(kind manifest.Operation, partition string) {
 	c.Table.Version++
 	c.Table.Operations = append(c.Table.Operations, manifest.PartitionOperation{Version: c.Table.Version, Kind: kind, Partition: partition})
@@ -69,11 +78,7 @@ func TestClassifyInsert(t *testing.T) {
 		"reused token": {func(c *classifyCase) { c.Verdict.Kind = manifest.ConflictBlock }, Decision{Hold, Conflict}, Decision{Hold, Conflict}},
 		"moved retry":  {func(c *classifyCase) { c.Verdict.Kind = manifest.MovedBlock }, Decision{Hold, Conflict}, Decision{Hold, Conflict}},
 	} {
-		c := &classifyCase{History: History{Table: &manifest.Table{Version: 2}}}
-		c.Block.PartitionCount, c.Block.PartitionSetHash = 2, manifest.HashPartitionSet([]string{"a", "b"})
-		for _, partition := range []string{"a", "b"} {
-			c.Shares = append(c.Shares, Share{Insert{Block: c.Block, TableVersion: 2}, &File{Partition: partition, ScannedVersion: 2}})
-		}
+		c := newClassifyCase()
 		test.change(c)
 		if actual := ClassifyInsert(c.Candidate, c.History); actual != test.expected {
 			t.Errorf("%s: decision %v, expected %v", name, actual, test.expected)
@@ -82,5 +87,35 @@ func TestClassifyInsert(t *testing.T) {
 		if actual := ClassifyInsert(c.Candidate, c.History); actual != test.expectedApproved {
 			t.Errorf("%s, approved: decision %v, expected %v", name, actual, test.expectedApproved)
 		}
+	}
+}
+
+// The operator who approves a replay for one reason must see the others that it overrides.
+func TestListReasons(t *testing.T) {
+	markStaged := func(c *classifyCase) { c.Shares[0].File.Evidence = OnlyStaged }
+	for expected, change := range map[ReasonList]func(c *classifyCase){
+		"unlogged":                    markStaged,
+		"incomplete":                  (*classifyCase).removeShareB,
+		"unlogged,incomplete":         func(c *classifyCase) { markStaged(c); c.removeShareB() },
+		"unlogged,expired,incomplete": func(c *classifyCase) { markStaged(c); c.removeShareB(); c.Table.TTLReplacedAt = 3 },
+		"incomplete,reappeared":       func(c *classifyCase) { c.removeShareB(); c.Shares[0].File.HoldReason = Reappeared },
+		"conflict":                    func(c *classifyCase) { markStaged(c); c.Verdict.Kind = manifest.ConflictBlock },
+	} {
+		c := newClassifyCase()
+		change(c)
+		actual := ListReasons(c.Candidate, c.History, ClassifyInsert(c.Candidate, c.History).Reason)
+		if actual != expected {
+			t.Errorf("reasons %q, expected %q", actual, expected)
+		}
+		if isSelected := ReasonList("unlogged").Includes(actual); isSelected != (expected == "unlogged") {
+			t.Errorf("--reason unlogged selects %q: %t", actual, isSelected)
+		}
+	}
+}
+
+// After ATTACH PARTITION, a file with the name of the other reason would be listed as a saved insert.
+func TestStagedFileIsStoredAsUnlogged(t *testing.T) {
+	if actual := (&File{Evidence: OnlyStaged}).ChooseStoredReason(Detached, manifest.New()); actual != Unlogged {
+		t.Errorf("reason %q, expected %q", actual, Unlogged)
 	}
 }

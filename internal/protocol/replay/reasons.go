@@ -3,6 +3,7 @@ package replay
 import (
 	"maps"
 	"slices"
+	"strings"
 )
 
 // Reason says why salvage has not written an insert. It is stored in the name of a file in the detached directory.
@@ -40,7 +41,7 @@ const (
 
 var holdDescriptions = map[Reason]string{
 	Unlogged:   "it was only staged, so it can have been saved or refused",
-	Incomplete: "the rows of some of its partitions were not found with it",
+	Incomplete: "the rows of some of its partitions were not found with it, so a replay publishes only a part of it",
 	Detached:   "one of its partitions was detached; a replay needs ATTACH PARTITION first",
 	Retried:    "a later drop can have removed a retry of it",
 	Unmatched:  "it has no token and precedes the drop of a default such as now(), so the table can have its retry under another ID",
@@ -72,6 +73,31 @@ func (r Reason) Join(other Reason) Reason {
 
 // GetDescription explains a reason for which an insert is held.
 func (r Reason) GetDescription() string { return holdDescriptions[r] }
+
+// ReasonList has all reasons for which one insert is held, with commas between them.
+type ReasonList string
+
+// MakeReasonList returns reasons in their order.
+func MakeReasonList(reasons ...Reason) (list ReasonList) {
+	for _, reason := range reasons {
+		list += "," + ReasonList(reason)
+	}
+	return list[min(len(list), 1):]
+}
+
+// Split is the inverse of MakeReasonList.
+func (l ReasonList) Split() (reasons []Reason) {
+	for _, name := range strings.FieldsFunc(string(l), func(character rune) bool { return character == ',' }) {
+		reasons = append(reasons, Reason(name))
+	}
+	return reasons
+}
+
+// Includes reports whether l has each reason of other.
+func (l ReasonList) Includes(other ReasonList) bool {
+	reasons := l.Split()
+	return !slices.ContainsFunc(other.Split(), func(reason Reason) bool { return !slices.Contains(reasons, reason) })
+}
 
 // ListHoldReasons returns the reasons for which an insert can be held, sorted.
 func ListHoldReasons() []Reason { return slices.Sorted(maps.Keys(holdDescriptions)) }

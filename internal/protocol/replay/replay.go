@@ -81,13 +81,14 @@ type Batch struct {
 	records      [][]Insert // Parallel to Sources.
 }
 
-// OfferBlock returns b.Blocks[index] as the leader receives it.
-func (b *Batch) OfferBlock(index int) manifest.Block {
+// OfferBlock returns b.Blocks[index] as the leader receives it. table has the drops that apply to the files, and is nil for a backup.
+func (b *Batch) OfferBlock(index int, table *manifest.Table) manifest.Block {
 	block := b.Blocks[index]
 	block.IsReplayed = b.IsReplayed(index)
 	if block.IsFromFile = !block.Stream.IsZero(); block.IsFromFile {
 		source := b.Sources[index][0]
 		block.SourcePosition = manifest.Position{Epoch: source.Epoch, Index: source.MaxIndex}
+		block.IsPartial = !b.GetCandidate(index, manifest.Verdict{}).isWhole(table)
 	}
 	return block
 }

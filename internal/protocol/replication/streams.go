@@ -44,10 +44,11 @@ func (g *Group) addStreamRecovery(change *manifest.Change) *manifest.Change {
 		return change
 	}
 	if g.manifest.NeedsInspection() {
-		change.Consumed = g.indexing.inspection.Batches.ListUnlogged(g.manifest)
-		if maxCount := max(g.config.Limits.MaxBatchBytes/4/stream.MaxRangeBytes, 1); len(change.Consumed) > maxCount {
-			return &manifest.Change{Consumed: change.Consumed[:maxCount]}
+		adoption, isLast := g.indexing.inspection.Batches.PlanAdoption(g.manifest, g.table, max(g.config.Limits.MaxBatchBytes/4, 1))
+		if !isLast {
+			return adoption
 		}
+		change.Consumed, change.PartialBatches = adoption.Consumed, adoption.PartialBatches
 	}
 	change.StreamPause = stream.PlanPause(g.manifest, g.table, change, g.MayLackDrops())
 	return change

@@ -14,8 +14,7 @@ const UnprovenReason = "nothing proves that all rows of the restored history bel
 // DescribeUnproven is the error of a restore command that leaves some of parts undecided. parts is not empty.
 func DescribeUnproven(parts []inventory.UnprovenPart) string {
 	return summarizeUnproven(parts) + "; one command must decide about all of them, so nothing is decided: repeat the command with `--keep-unproven`, " +
-		"and with `--table TABLE --omit-unproven PARTITION_ID,...` for the partitions that go to salvage instead; " +
-		"no retry completes a kept partial batch of a stream or of Kafka, so see Recovery in docs/streams.md first"
+		"and with `--table TABLE --omit-unproven PARTITION_ID,...` for the partitions that go to salvage instead"
 }
 
 func summarizeUnproven(parts []inventory.UnprovenPart) string {

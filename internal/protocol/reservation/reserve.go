@@ -112,7 +112,7 @@ func (t *Tickets) deduplicateBlock(shard Shard, block manifest.Block) (manifest.
 	}
 	verdict, existing := identity.DecideAt(shard.State, shard.ClockSeconds, block, indexed, pending)
 	if !block.Stream.IsZero() {
-		verdict = stream.Shard{State: shard.State, Table: shard.Table, Proposed: t.pendingRanges}.Decide(block, verdict, indexed)
+		verdict = stream.Shard{State: shard.State, Table: shard.Table, Proposed: t.pendingRanges, ProposedPartial: t.pendingPartialRanges}.Decide(block, verdict, indexed)
 	}
 	return verdict, existing, nil
 }

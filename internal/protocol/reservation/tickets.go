@@ -56,7 +56,8 @@ type Tickets struct {
 	epoch         manifest.Epoch
 	open          map[uint64]*reservation // By ticket sequence.
 	pendingWrites map[schema.BlockID][]manifest.BlockWrite
-	pendingRanges stream.Claims
+	// pendingPartialRanges holds those of pendingRanges whose blocks have IsPartial.
+	pendingRanges, pendingPartialRanges stream.Claims
 	// sourceEndOffsets holds the last manifest.Block.SourceEndOffset of each stream.
 	sourceEndOffsets map[string]uint64
 
@@ -88,7 +89,7 @@ type reservation struct {
 func NewTickets(epoch manifest.Epoch) *Tickets {
 	return &Tickets{
 		epoch: epoch, open: map[uint64]*reservation{}, pendingWrites: map[schema.BlockID][]manifest.BlockWrite{},
-		pendingRanges: stream.Claims{}, sourceEndOffsets: map[string]uint64{},
+		pendingRanges: stream.Claims{}, pendingPartialRanges: stream.Claims{}, sourceEndOffsets: map[string]uint64{},
 	}
 }
 
@@ -152,9 +153,7 @@ func (t *Tickets) AddProposal(entry *manifest.Entry, clock manifest.InsertClock)
 		t.pendingWrites[write.ID] = append(t.pendingWrites[write.ID], write)
 	}
 	if entry.Insert != nil {
-		for _, offsets := range entry.Insert.ListStreamRanges() {
-			t.pendingRanges[offsets.Name] = append(t.pendingRanges[offsets.Name], offsets.OffsetRange)
-		}
+		t.updatePendingRanges(entry.Insert, stream.Claims.Add)
 	}
 	if entry.Change != nil {
 		for _, reserved := range t.open {
@@ -167,12 +166,22 @@ func (t *Tickets) AddProposal(entry *manifest.Entry, clock manifest.InsertClock)
 	}
 }
 
+func (t *Tickets) updatePendingRanges(insert *manifest.Insert, update func(stream.Claims, schema.StreamRange)) {
+	for index := range insert.Blocks {
+		block := &insert.Blocks[index]
+		if !block.Stream.IsZero() {
+			update(t.pendingRanges, block.Stream)
+		}
+		if block.IsPartial {
+			update(t.pendingPartialRanges, block.Stream)
+		}
+	}
+}
+
 // RemoveProposal forgets an entry that was applied or withdrawn.
 func (t *Tickets) RemoveProposal(entry *manifest.Entry) {
 	if entry.Insert != nil && entry.Position.Epoch == t.epoch {
-		for _, offsets := range entry.Insert.ListStreamRanges() {
-			t.pendingRanges.Remove(offsets)
-		}
+		t.updatePendingRanges(entry.Insert, stream.Claims.Remove)
 	}
 	for _, block := range entry.GetBlockWrites(manifest.InsertClock{}) {
 		t.pendingWrites[block.ID] = slices.DeleteFunc(t.pendingWrites[block.ID], func(w manifest.BlockWrite) bool { return w.Position == entry.Position })

@@ -11,6 +11,7 @@ import (
 // The codes of the refusals of a batch, besides errcode.TableIsReadOnly for a pause.
 const (
 	// OverlapCode and ConflictCode end a batch. Their messages have next_offset, and gap_end unless the gap is open.
+	// That of a manifest.PartialRange has batch_from and batch_to instead.
 	OverlapCode  = errcode.DuplicateDataPart
 	ConflictCode = errcode.IncorrectData
 	// MovingCode asks the writer for another attempt, with the newest catalog.
@@ -35,6 +36,10 @@ func NewRefusalError(table *schema.Table, offsets schema.StreamRange, refusal ma
 		code, reason = OverlapCode, "some are consumed already, or follow a move of the stream; "+describeGap(refusal.Gap)
 	case manifest.ConflictingRange:
 		code, reason = ConflictCode, "they are consumed already, by a batch with other values or columns; "+describeGap(refusal.Gap)
+	case manifest.PartialRange:
+		code, reason = ConflictCode, fmt.Sprintf("a recovery has found only some partitions of the batch with batch_from=%d and batch_to=%d. "+
+			"Send exactly that batch again, with the same values, or give up its absent rows with `ALTER TABLE %s SKIP STREAM 'name' TO OFFSET %[2]d`",
+			refusal.Gap.From, refusal.Gap.To, table.GetQualifiedName())
 	case manifest.MisplacedRange, manifest.ReleasedRange:
 		reason = "the stream is moving to another shard"
 	case manifest.PausedRange:

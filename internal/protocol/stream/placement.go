@@ -20,6 +20,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
 const (
@@ -127,6 +128,16 @@ func (p Placement) getWritableRange(index int, consumed schema.OffsetSet) schema
 		writable.To = max(writable.From, consumed.GetEnd())
 	}
 	return writable
+}
+
+// listUnskipped returns the offsets of those batches that SKIP STREAM has not given up.
+func (p Placement) listUnskipped(batches []manifest.PartialBatch) (ranges []schema.OffsetRange) {
+	for _, batch := range batches {
+		if batch.To > p.SkippedTo {
+			ranges = append(ranges, batch.OffsetRange)
+		}
+	}
+	return ranges
 }
 
 // assignOffsets returns the segments in which shard has offsets.

@@ -9,8 +9,8 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
-// MaxRangeBytes bounds the encoded size of a schema.StreamRange.
-const MaxRangeBytes = MaxNameBytes + 32
+// maxRangeBytes bounds the encoded size of a schema.StreamRange.
+const maxRangeBytes = MaxNameBytes + 32
 
 // FindPause returns why the shard with state refuses the batches of producers.
 func FindPause(state *manifest.Manifest, table *manifest.Table) manifest.PauseCause {
@@ -52,68 +52,111 @@ func (s Shard) ListMisplaced() (misplaced []schema.StreamRange) {
 	return misplaced
 }
 
-// fileBatch is the insert record of a batch in one file.
-type fileBatch struct {
+// BatchRecord is the insert record of a batch in one file.
+type BatchRecord struct {
 	schema.OffsetRange
-	fileIndex int
-	lastBlock uint64 // Of the file.
+	PartitionCount, PartitionSetHash uint32
+	TableVersion                     uint64
+	FileIndex                        int
+	// Partition and LastBlock are those of the file.
+	Partition string
+	LastBlock uint64
 }
 
 // FileBatches collects the batches in the files of a history from part files. The zero value is empty.
 type FileBatches struct {
-	byName map[string][]fileBatch
+	byName map[string][]BatchRecord
 }
 
-// Add takes a record of the file with fileIndex, whose last block number is lastBlock.
-func (b *FileBatches) Add(fileIndex int, lastBlock uint64, offsets schema.StreamRange) {
+// Add takes a record of the stream with name.
+func (b *FileBatches) Add(name string, record BatchRecord) {
 	if b.byName == nil {
-		b.byName = map[string][]fileBatch{}
+		b.byName = map[string][]BatchRecord{}
 	}
-	b.byName[offsets.Name] = append(b.byName[offsets.Name], fileBatch{offsets.OffsetRange, fileIndex, lastBlock})
+	b.byName[name] = append(b.byName[name], record)
+}
+
+// groupRecords returns the records of each batch of a stream. Batches are in the order of their offsets, and records in that of LastBlock.
+func (b *FileBatches) groupRecords(name string) (batches [][]BatchRecord) {
+	records := b.byName[name]
+	slices.SortFunc(records, func(a, b BatchRecord) int {
+		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.LastBlock, b.LastBlock), cmp.Compare(a.FileIndex, b.FileIndex))
+	})
+	for len(records) > 0 {
+		count := 1
+		for count < len(records) && records[count].OffsetRange == records[0].OffsetRange {
+			count++
+		}
+		batches, records = append(batches, records[:count]), records[count:]
+	}
+	return batches
 }
 
 // ListOverlappingFiles returns, sorted, the files without which no two different batches share an offset. Such batches are from
 // two branches of a fork, and the one in the later file stays.
 func (b *FileBatches) ListOverlappingFiles() (fileIndexes []int) {
-	for _, batches := range b.byName {
-		slices.SortFunc(batches, func(a, b fileBatch) int {
-			return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.lastBlock, b.lastBlock), cmp.Compare(a.fileIndex, b.fileIndex))
-		})
-		var kept []fileBatch // The records of the last batch that stays.
-		for len(batches) > 0 {
-			count := 1
-			for count < len(batches) && batches[count].OffsetRange == batches[0].OffsetRange {
-				count++
-			}
-			var removed []fileBatch
-			switch next := batches[:count]; {
+	for name := range b.byName {
+		var kept []BatchRecord // The records of the last batch that stays.
+		for _, next := range b.groupRecords(name) {
+			var removed []BatchRecord
+			switch {
 			case kept == nil || !kept[0].Overlaps(next[0].OffsetRange):
 				kept = next
-			case kept[len(kept)-1].lastBlock < next[count-1].lastBlock:
+			case kept[len(kept)-1].LastBlock < next[len(next)-1].LastBlock:
 				removed, kept = kept, next
 			default:
 				removed = next
 			}
-			for _, batch := range removed {
-				fileIndexes = append(fileIndexes, batch.fileIndex)
+			for _, record := range removed {
+				fileIndexes = append(fileIndexes, record.FileIndex)
 			}
-			batches = batches[count:]
 		}
 	}
 	slices.Sort(fileIndexes)
 	return slices.Compact(fileIndexes)
 }
 
-// ListUnlogged returns the offsets of the files that state lacks.
-func (b *FileBatches) ListUnlogged(state *manifest.Manifest) (unlogged []schema.StreamRange) {
+// PlanAdoption returns a change of about maxBytes with the offsets and the partial batches of the files that state lacks.
+// isLast says that it has all of them.
+func (b *FileBatches) PlanAdoption(state *manifest.Manifest, table *manifest.Table, maxBytes int) (change *manifest.Change, isLast bool) {
+	change = &manifest.Change{}
 	for _, name := range slices.Sorted(maps.Keys(b.byName)) {
-		ranges := make([]schema.OffsetRange, len(b.byName[name]))
-		for index, batch := range b.byName[name] {
-			ranges[index] = batch.OffsetRange
+		batches := b.groupRecords(name)
+		ranges := make([]schema.OffsetRange, len(batches))
+		for index, records := range batches {
+			ranges[index] = records[0].OffsetRange
 		}
 		for _, offsets := range schema.OffsetSet(nil).Add(ranges...).Subtract(state.Consumed[name]) {
-			unlogged = append(unlogged, schema.StreamRange{Name: name, OffsetRange: offsets})
+			if maxBytes <= 0 {
+				return change, false
+			}
+			change.Consumed, maxBytes = append(change.Consumed, schema.StreamRange{Name: name, OffsetRange: offsets}), maxBytes-maxRangeBytes
+		}
+		for _, records := range batches {
+			partial, isPartial := findUnloggedPartialBatch(state, table, name, records)
+			if isPartial && maxBytes <= 0 {
+				return change, false
+			}
+			if isPartial {
+				change.PartialBatches, maxBytes = append(change.PartialBatches, partial), maxBytes-partial.EstimateBytes()
+			}
 		}
 	}
-	return unlogged
+	return change, true
+}
+
+// findUnloggedPartialBatch judges the records of one batch.
+func findUnloggedPartialBatch(state *manifest.Manifest, table *manifest.Table, name string, records []BatchRecord) (_ manifest.PartialBatch, isFound bool) {
+	first := records[0]
+	block := manifest.BlockIdentity{
+		Stream: schema.StreamRange{Name: name, OffsetRange: first.OffsetRange}, PartitionCount: first.PartitionCount, PartitionSetHash: first.PartitionSetHash,
+	}
+	if _, isLogged := state.FindPartialBatch(block.Stream); isLogged || first.PartitionCount == 1 {
+		return manifest.PartialBatch{}, false
+	}
+	partitions, version := make([]string, len(records)), first.TableVersion
+	for index, record := range records {
+		partitions[index], version = record.Partition, min(version, record.TableVersion)
+	}
+	return manifest.NewPartialBatch(block, partitions), !table.HasAllPartitions(block, partitions, version)
 }

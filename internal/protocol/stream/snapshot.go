@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -23,6 +24,8 @@ type Snapshot struct {
 	// SourceEndOffsets holds the last manifest.Block.SourceEndOffset of each stream, if the present leader has had one.
 	SourceEndOffsets map[string]uint64 `cbor:"5,keyasint,omitempty"`
 	EndTags          map[string]uint32 `cbor:"7,keyasint,omitempty"` // See manifest.Manifest.
+	// PartialBatches holds the offsets of each manifest.PartialBatch that is not skipped, by stream.
+	PartialBatches map[string][]schema.OffsetRange `cbor:"8,keyasint,omitempty"`
 	// MayLackRows says that salvage is pending, or that a replica has not rejoined since a forced restore.
 	MayLackRows bool `cbor:"6,keyasint,omitempty"`
 }
@@ -32,10 +35,14 @@ func (s Shard) TakeSnapshot(selector Selector, sourceEndOffsets map[string]uint6
 	if !s.knowsPlacement() {
 		return nil
 	}
+	partial := map[string][]schema.OffsetRange{}
+	for name, batches := range selectStreams(selector, s.State.PartialBatches) {
+		partial[name] = GetPlacement(s.Table.Streams, name).listUnskipped(batches)
+	}
 	return &Snapshot{
 		Version: s.State.Version, GenerationID: s.State.GenerationID, Pause: FindPause(s.State, s.Table),
 		Consumed: selectStreams(selector, s.State.Consumed), EndTags: selectStreams(selector, s.State.EndTags),
-		SourceEndOffsets: selectStreams(selector, sourceEndOffsets),
+		SourceEndOffsets: selectStreams(selector, sourceEndOffsets), PartialBatches: partial,
 	}
 }
 
@@ -70,17 +77,37 @@ func NewView(table *schema.Table, shard int, snapshot *Snapshot) *View {
 // ListNames returns the streams of which the shard has consumed offsets, sorted.
 func (v *View) ListNames() []string { return slices.Sorted(maps.Keys(v.snapshot.Consumed)) }
 
-// ListGaps returns the offsets of any stream, also a new one, that the shard would accept. A batch must lie inside one gap.
+// ListGaps returns the offsets of any stream, also a new one, that the shard would accept. A batch must lie inside one gap,
+// and must be the whole gap if that IsPartialBatch.
 func (v *View) ListGaps(name string) (gaps []schema.OffsetRange) {
 	placement, consumed := GetPlacement(v.catalog, name), v.snapshot.Consumed[name]
 	closed := consumed.Add(schema.OffsetRange{To: placement.SkippedTo})
 	for index, segment := range placement.Segments {
 		if segment.Shard == v.shard {
-			gaps = append(gaps, closed.ListGaps(placement.getWritableRange(index, consumed))...)
+			gaps = append(gaps, listGaps(closed, v.snapshot.PartialBatches[name], placement.getWritableRange(index, consumed))...)
 		}
 	}
 	return gaps
 }
+
+// IsPartialBatch reports whether gap has the offsets of a manifest.PartialBatch.
+func (v *View) IsPartialBatch(name string, gap schema.OffsetRange) bool {
+	return slices.Contains(v.snapshot.PartialBatches[name], gap)
+}
+
+// listGaps returns, sorted, the offsets of bounds that closed lacks, and each whole range of partial that overlaps bounds.
+func listGaps(closed schema.OffsetSet, partial []schema.OffsetRange, bounds schema.OffsetRange) []schema.OffsetRange {
+	gaps := closed.ListGaps(bounds)
+	for _, batch := range partial {
+		if batch.Overlaps(bounds) {
+			gaps = append(gaps, batch)
+		}
+	}
+	slices.SortFunc(gaps, compareStarts)
+	return gaps
+}
+
+func compareStarts(a, b schema.OffsetRange) int { return cmp.Compare(a.From, b.From) }
 
 // GetTag returns the schema.StreamRange.Tag of the batch that ended at offset, or 0 if it is unknown.
 func (v *View) GetTag(name string, offset uint64) uint32 {
@@ -102,6 +129,8 @@ type Progress struct {
 	Placement
 	// Closed holds the offsets that are consumed or skipped.
 	Closed schema.OffsetSet
+	// PartialBatches holds, sorted, the ranges within Closed that are gaps nonetheless. See manifest.PartialBatch.
+	PartialBatches []schema.OffsetRange
 	// Pause is that of a shard with a segment, if one is paused.
 	Pause           manifest.PauseCause
 	SourceEndOffset uint64 // 0 if it is unknown.
@@ -114,7 +143,9 @@ func GetProgress(catalog schema.StreamCatalog, name string, snapshots map[int]*S
 	for _, snapshot := range snapshots {
 		progress.Closed = progress.Closed.Add(snapshot.Consumed[name]...)
 		progress.SourceEndOffset = max(progress.SourceEndOffset, snapshot.SourceEndOffsets[name])
+		progress.PartialBatches = append(progress.PartialBatches, snapshot.PartialBatches[name]...)
 	}
+	slices.SortFunc(progress.PartialBatches, compareStarts)
 	for _, shard := range progress.ListShards() {
 		progress.Pause = max(progress.Pause, snapshots[shard].Pause)
 	}
@@ -130,17 +161,18 @@ func (p Progress) GetFirstOffset() uint64 {
 }
 
 // FindGap returns the first run of offsets from start that one batch can have: they are not closed, and in one segment.
+// If start is within a partial batch, it returns all of that.
 func (p Progress) FindGap(start uint64) schema.OffsetRange {
-	gap := p.Closed.ListGaps(schema.OffsetRange{From: start, To: Unbounded})[0]
+	gap := listGaps(p.Closed, p.PartialBatches, schema.OffsetRange{From: start, To: Unbounded})[0]
 	return gap.Intersect(p.getSegmentRange(p.findSegment(gap.From)))
 }
 
 // GetNextGap returns where a producer resumes.
 func (p Progress) GetNextGap() schema.OffsetRange { return p.FindGap(p.GetFirstOffset()) }
 
-// ListGaps returns the unconsumed offsets between consumed ones.
-func (p Progress) ListGaps() schema.OffsetSet {
-	return p.Closed.ListGaps(schema.OffsetRange{From: p.GetFirstOffset(), To: p.Closed.GetEnd()})
+// ListGaps returns the unconsumed offsets between consumed ones, and the partial batches.
+func (p Progress) ListGaps() []schema.OffsetRange {
+	return listGaps(p.Closed, p.PartialBatches, schema.OffsetRange{From: p.GetFirstOffset(), To: p.Closed.GetEnd()})
 }
 
 // GetLag returns the number of offsets by which the source was last seen ahead.

@@ -70,13 +70,18 @@ func TestVoidDuringInspectionForgetsOffsets(t *testing.T) {
 	state := manifest.New()
 	state.RebuiltIn = 1
 	var batches FileBatches
-	batches.Add(0, 1, makeRange("s", 0, 5))
-	applyEntry(state, &manifest.Entry{Change: &manifest.Change{Consumed: batches.ListUnlogged(state)}})
-	if unlogged := batches.ListUnlogged(state); unlogged != nil {
-		t.Fatalf("%v are not logged", unlogged)
+	batches.Add("s", BatchRecord{OffsetRange: schema.OffsetRange{To: 5}, PartitionCount: 2, Partition: "a"})
+	for _, expectedIsLast := range []bool{false, true} {
+		change, isLast := batches.PlanAdoption(state, &manifest.Table{}, 1)
+		if applyEntry(state, &manifest.Entry{Change: change}); isLast != expectedIsLast {
+			t.Fatalf("isLast is %t for %+v", isLast, change)
+		}
 	}
-	if applyEntry(state, &manifest.Entry{Void: []manifest.Void{{}}}); state.Consumed != nil {
-		t.Errorf("%v are still consumed", state.Consumed)
+	if len(state.Clone().PartialBatches["s"]) != 1 || state.Consumed["s"].GetEnd() != 5 {
+		t.Fatalf("consumed offsets %v and partial batches %v", state.Consumed, state.PartialBatches)
+	}
+	if applyEntry(state, &manifest.Entry{Void: []manifest.Void{{}}}); state.Consumed != nil || state.PartialBatches != nil {
+		t.Errorf("%v are still consumed, with the partial batches %v", state.Consumed, state.PartialBatches)
 	}
 }
 
@@ -90,6 +95,36 @@ func TestRebuiltHistorySupersedesNoFile(t *testing.T) {
 		shard.State.RebuiltIn = manifest.Epoch(rebuiltIn)
 		if actual := shard.Decide(block, manifest.Verdict{}, nil).Range.Cause; actual != expected {
 			t.Errorf("RebuiltIn %d: cause %d, expected %d", rebuiltIn, actual, expected)
+		}
+	}
+}
+
+func TestPartialBatchIsGapOfItsOwn(t *testing.T) {
+	shard := Shard{State: manifest.New(), Table: &manifest.Table{Shard: 1, Streams: schema.StreamCatalog{HomeShardCount: 1}}}
+	partial := manifest.BlockIdentity{Stream: makeRange("s", 10, 20), PartitionCount: 2, PartitionSetHash: 7}
+	consume(shard.State, makeRange("s", 0, 5), makeRange("s", 20, 30))
+	applyEntry(shard.State, &manifest.Entry{Insert: &manifest.Insert{
+		Parts: []manifest.NewPart{{Partition: "a"}}, Blocks: []manifest.InsertedBlock{{BlockIdentity: partial, Parts: []int{0}, IsPartial: true}},
+	}})
+	shard.State = shard.State.Clone()
+	progress := GetProgress(shard.Table.Streams, "s", map[int]*Snapshot{1: shard.TakeSnapshot(Selector{}, nil)})
+	if actual := fmt.Sprint(progress.ListGaps(), progress.FindGap(15)); actual != "[[5, 10) [10, 20)] [10, 20)" {
+		t.Errorf("gaps %s", actual)
+	}
+	otherPartitions, fromFile := manifest.Block{BlockIdentity: partial}, manifest.Block{BlockIdentity: manifest.BlockIdentity{Stream: makeRange("s", 12, 25)}}
+	otherPartitions.PartitionSetHash, fromFile.IsFromFile, fromFile.PartitionCount = 8, true, 1
+	for name, test := range map[string]struct {
+		block    manifest.Block
+		byID     manifest.VerdictKind
+		expected manifest.RangeCause
+	}{
+		"the same batch":   {manifest.Block{BlockIdentity: partial}, manifest.PartialBlock, 0},
+		"other values":     {manifest.Block{BlockIdentity: partial}, manifest.ConflictBlock, manifest.PartialRange},
+		"other partitions": {otherPartitions, manifest.NewBlock, manifest.PartialRange},
+		"another file":     {fromFile, manifest.NewBlock, manifest.OverlappingRange},
+	} {
+		if actual := shard.Decide(test.block, manifest.Verdict{Kind: test.byID}, nil).Range.Cause; actual != test.expected {
+			t.Errorf("%s: cause %d, expected %d", name, actual, test.expected)
 		}
 	}
 }

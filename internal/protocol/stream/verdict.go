@@ -18,8 +18,8 @@ type Shard struct {
 	State *manifest.Manifest
 	// Table is from the node's catalog, and can be newer than State. A later placement only adds committed facts.
 	Table *manifest.Table
-	// Proposed holds the ranges of the entries after State.Head, by stream.
-	Proposed map[string][]schema.OffsetRange
+	// Proposed holds the ranges of the entries after State.Head, by stream. ProposedPartial holds those with IsPartial.
+	Proposed, ProposedPartial Claims
 }
 
 // knowsPlacement reports whether Table has every release that the history has logged, and is of its generation.
@@ -28,25 +28,48 @@ func (s Shard) knowsPlacement() bool {
 }
 
 // Decide returns the verdict for block, a batch. byID is that of identity.DecideAt, and indexed holds the records of its block ID.
-// A batch is written only inside one segment of the shard, and only if the history has consumed none of its offsets.
+// A batch is written only inside one segment of the shard, and only if the history has consumed none of its offsets, or has
+// consumed them with only some partitions of this batch.
 func (s Shard) Decide(block manifest.Block, byID manifest.Verdict, indexed []manifest.BlockWrite) manifest.Verdict {
 	hasRows := byID.Kind != manifest.NewBlock
+	partialIndex, isPartial := s.State.FindPartialBatch(block.Stream)
 	switch {
-	case block.IsFromFile && (hasRows || s.hasLogged(block, indexed)):
+	case block.IsFromFile && (hasRows || isPartial || s.hasLogged(block, indexed)):
 		return byID // No other batch has its offsets, so it can return the partitions that it has lost.
-	case hasRows && byID.Kind != manifest.ConflictBlock:
+	case s.ProposedPartial[block.Stream.Name] != nil: // Only its application tells which offsets remain to be sent.
+		return refuseRange(manifest.RangeRefusal{Cause: manifest.UndecidedRange})
+	case byID.Kind == manifest.DuplicateBlock, hasRows && byID.Kind != manifest.ConflictBlock && !isPartial && s.State.VoidedAt == 0:
 		return manifest.Verdict{Kind: manifest.DuplicateBlock} // A producer never returns dropped rows.
 	}
 	refusal := s.findRefusal(block)
 	switch {
 	case refusal.Cause == 0:
 		return manifest.Verdict{Kind: manifest.NewBlock}
-	case refusal.Cause == manifest.OverlappingRange && hasRows:
+	case refusal.Cause == manifest.PartialRange && isPartial:
+		return decideRepeat(s.State.PartialBatches[block.Stream.Name][partialIndex], block, byID)
+	case refusal.Cause == manifest.OverlappingRange && byID.Kind == manifest.ConflictBlock:
 		refusal.Cause = manifest.ConflictingRange
 	case refusal.Cause == manifest.OverlappingRange && refusal.Gap.From >= block.Stream.To && block.PartitionCount == 0:
 		return manifest.Verdict{Kind: manifest.DuplicateBlock}
 	}
+	return refuseRange(refusal)
+}
+
+func refuseRange(refusal manifest.RangeRefusal) manifest.Verdict {
 	return manifest.Verdict{Kind: manifest.RefusedRange, Range: refusal}
+}
+
+// decideRepeat returns the verdict for block, a producer's batch with the offsets of partial.
+func decideRepeat(partial manifest.PartialBatch, block manifest.Block, byID manifest.Verdict) manifest.Verdict {
+	hasOtherPartitions := block.PartitionCount != partial.PartitionCount || block.PartitionSetHash != partial.PartitionSetHash
+	if hasOtherPartitions || byID.Kind != manifest.NewBlock && byID.Kind != manifest.PartialBlock {
+		return refuseRange(manifest.RangeRefusal{Cause: manifest.PartialRange, Gap: partial.OffsetRange})
+	}
+	saved := slices.Compact(slices.Sorted(slices.Values(slices.Concat(partial.SavedPartitions, byID.SavedPartitions))))
+	if len(saved) >= int(partial.PartitionCount) { // A proposed entry completes it.
+		return refuseRange(manifest.RangeRefusal{Cause: manifest.UndecidedRange})
+	}
+	return manifest.Verdict{Kind: manifest.PartialBlock, SavedPartitions: saved}
 }
 
 // hasLogged reports whether the history has consumed the offsets of block with this batch.
@@ -70,16 +93,21 @@ func (s Shard) findRefusal(block manifest.Block) manifest.RangeRefusal {
 	}
 	consumed := s.State.Consumed[offsets.Name].Add(s.Proposed[offsets.Name]...)
 	closed, segmentEnd := consumed, placement.getSegmentRange(index).To
+	var partial []schema.OffsetRange
 	if !block.IsFromFile {
-		closed = consumed.Add(schema.OffsetRange{To: placement.SkippedTo})
+		closed, partial = consumed.Add(schema.OffsetRange{To: placement.SkippedTo}), placement.listUnskipped(s.State.PartialBatches[offsets.Name])
 	}
 	gap := schema.OffsetRange{From: segmentEnd, To: segmentEnd}
-	if gaps := closed.ListGaps(schema.OffsetRange{From: offsets.From, To: segmentEnd}); gaps != nil {
+	if gaps := listGaps(closed, partial, schema.OffsetRange{From: offsets.From, To: segmentEnd}); gaps != nil {
 		gap = gaps[0]
 	}
+	overlapsOffsets := func(batch manifest.PartialBatch) bool { return batch.Overlaps(offsets.OffsetRange) }
+	mayLackRows := s.State.VoidedAt != 0 || s.State.RebuiltIn != 0 || slices.ContainsFunc(s.State.PartialBatches[offsets.Name], overlapsOffsets)
 	switch {
-	case block.IsFromFile && gap.From >= offsets.To && s.State.VoidedAt == 0 && s.State.RebuiltIn == 0: // Else rows can be absent.
+	case block.IsFromFile && gap.From >= offsets.To && !mayLackRows:
 		return manifest.RangeRefusal{Cause: manifest.SupersededRange}
+	case gap.From <= offsets.From && slices.Contains(partial, gap):
+		return manifest.RangeRefusal{Cause: manifest.PartialRange, Gap: gap}
 	case gap.From > offsets.From || gap.To < offsets.To:
 		return manifest.RangeRefusal{Cause: manifest.OverlappingRange, Gap: gap}
 	case offsets.To > placement.getWritableRange(index, consumed).To:
@@ -101,8 +129,13 @@ func (c Claims) Take(offsets schema.StreamRange) bool {
 	if slices.ContainsFunc(c[offsets.Name], offsets.Overlaps) {
 		return false
 	}
-	c[offsets.Name] = append(c[offsets.Name], offsets.OffsetRange)
+	c.Add(offsets)
 	return true
+}
+
+// Add adds offsets, whatever the earlier batches have.
+func (c Claims) Add(offsets schema.StreamRange) {
+	c[offsets.Name] = append(c[offsets.Name], offsets.OffsetRange)
 }
 
 // Remove undoes the addition of offsets.

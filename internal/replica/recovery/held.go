@@ -164,7 +164,7 @@ func (p *salvagePass) visitHeldInserts(ctx context.Context, files []*replay.File
 		var shares []equalInsert
 		for index, block := range batch.Blocks {
 			var verdict manifest.Verdict
-			if verdict, _, err = p.deduplicateLocally(batch.OfferBlock(index)); err != nil {
+			if verdict, _, err = p.deduplicateLocally(batch.OfferBlock(index, p.history.Table)); err != nil {
 				return err
 			}
 			candidates[index] = batch.GetCandidate(index, verdict)

@@ -34,8 +34,8 @@ var HeldIDPattern = regexp.MustCompile(`^[0-9a-f]{16}$`)
 
 // HeldInsert is one client insert that waits for an operator. For a corrupt file, or one that does not fit the table, it is the whole file.
 type HeldInsert struct {
-	ID     string        `json:"id"` // The same on every replica.
-	Reason replay.Reason `json:"reason"`
+	ID     string            `json:"id"` // The same on every replica.
+	Reason replay.ReasonList `json:"reason"`
 	// CanReplay is false if only a discard, or the step in the description of Reason, resolves the insert.
 	CanReplay bool   `json:"can_replay"`
 	BlockID   string `json:"block_id,omitempty"`
@@ -126,8 +126,9 @@ func (p *salvagePass) listHeldInserts(ctx context.Context) (inserts []HeldInsert
 	held, err := p.reviewHeldFiles(ctx, func(candidate replay.Candidate, reason replay.Reason) {
 		candidate.IsApproved = true
 		insert := HeldInsert{
-			ID: p.formatInsertID(candidate.Block), Reason: reason, CanReplay: replay.ClassifyInsert(candidate, p.history).Action == replay.Write,
-			BlockID: fmt.Sprintf("%x", candidate.Block.ID[:]), TableVersion: candidate.Shares[0].TableVersion, PartitionCount: int(candidate.Block.PartitionCount),
+			ID: p.formatInsertID(candidate.Block), Reason: replay.ListReasons(candidate, p.history, reason),
+			CanReplay: replay.ClassifyInsert(candidate, p.history).Action == replay.Write,
+			BlockID:   fmt.Sprintf("%x", candidate.Block.ID[:]), TableVersion: candidate.Shares[0].TableVersion, PartitionCount: int(candidate.Block.PartitionCount),
 			Stream: candidate.Block.Stream.Name, Offsets: candidate.Block.Stream.OffsetRange,
 		}
 		shares := candidate.ListAbsentShares()
@@ -147,7 +148,7 @@ func (p *salvagePass) listHeldInserts(ctx context.Context) (inserts []HeldInsert
 	for _, file := range held.unusableFiles {
 		name := p.FS.PathBase(file.Name)
 		content := parseSalvageName(name)
-		inserts = append(inserts, HeldInsert{ID: p.formatFileID(file), Reason: file.HoldReason, Shares: []HeldShare{{content.Partition, content.RowCount, name}}})
+		inserts = append(inserts, HeldInsert{ID: p.formatFileID(file), Reason: replay.MakeReasonList(file.HoldReason), Shares: []HeldShare{{content.Partition, content.RowCount, name}}})
 	}
 	return inserts, nil
 }
@@ -162,7 +163,7 @@ func (p *salvagePass) markRetriedInserts(ctx context.Context, files []*replay.Fi
 	err = replay.ScanChunks(files, func(_ *replay.File, insert replay.Insert) { isAbsent[p.formatInsertID(insert.Block)] = true }, func() error { return nil })
 	for index := 0; index < len(inserts) && err == nil; index++ {
 		if insert := &inserts[index]; !isAbsent[insert.ID] {
-			insert.Reason, insert.CanReplay = replay.Equal, false
+			insert.Reason, insert.CanReplay = replay.MakeReasonList(replay.Equal), false
 		}
 	}
 	return err

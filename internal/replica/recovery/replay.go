@@ -28,6 +28,7 @@ type replayer struct {
 	table           *schema.Table // Nil if the group has no schema yet.
 	mergeOptions    merge.Options
 	isVersionExact  bool
+	salvageTable    *manifest.Table       // Nil unless the files are salvaged.
 	droppedFiles    map[*replay.File]bool // Those of a backup whose rows DDL has dropped.
 	unindexedFiles  map[*replay.File]bool // Those of a backup whose rows a forced restore can have lost.
 	allowsNewerRows bool                  // See BackupRequest.
@@ -154,7 +155,7 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 		for _, source := range sources {
 			partitionIDs = append(partitionIDs, source.Partition)
 		}
-		blocks[index] = batch.OfferBlock(index)
+		blocks[index] = batch.OfferBlock(index, r.salvageTable)
 		blocks[index].SourceSeconds = batch.SourceSeconds[batch.Blocks[index]]
 		blocks[index].IsReloaded = slices.ContainsFunc(sources, func(file *replay.File) bool { return r.droppedFiles[file] })
 		blocks[index].OriginRule = r.getOriginRule(sources)

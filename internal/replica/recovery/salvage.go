@@ -109,7 +109,7 @@ func (g *Salvager) runPass(ctx context.Context, run func(*salvagePass) error) er
 	if p.table.Seal != nil { // The drop that follows would remove rows that the views lack.
 		return errcode.New(errcode.TableIsReadOnly, "a partition of the table is being dropped or detached; retry later")
 	}
-	p.isVersionExact = true // The visibility of the files holds for this version only.
+	p.isVersionExact, p.salvageTable = true, p.history.Table // The visibility of the files holds for this version only.
 	p.role, p.checkSelections = reservation.SalvageWrite, p.checkNotRetried
 	return run(p)
 }

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
@@ -95,8 +96,11 @@ func (i *Insert) extendOverlap(ctx context.Context, refusal error) error {
 	if err != nil {
 		return refusal
 	}
-	extended := manifest.RangeRefusal{Cause: manifest.OverlappingRange, Gap: stream.GetProgress(catalog, offsets.Name, snapshots).FindGap(offsets.From)}
-	if errcode.Is(refusal, stream.ConflictCode) {
+	progress := stream.GetProgress(catalog, offsets.Name, snapshots)
+	extended := manifest.RangeRefusal{Cause: manifest.OverlappingRange, Gap: progress.FindGap(offsets.From)}
+	if extended.Gap.From <= offsets.From && slices.Contains(progress.PartialBatches, extended.Gap) {
+		extended.Cause = manifest.PartialRange
+	} else if errcode.Is(refusal, stream.ConflictCode) {
 		extended.Cause = manifest.ConflictingRange
 	}
 	return stream.NewRefusalError(i.table, offsets, extended)

@@ -201,7 +201,7 @@ func (c *consumer) refreshReader(ctx context.Context, partition partitionMetadat
 	}
 	var gap schema.OffsetRange
 	for _, candidate := range streams.ListGaps(name) {
-		if gap = candidate; gap.From == 0 { // A later gap follows stored offsets. A start that was recorded again must not hide it.
+		if gap = candidate; gap.From == 0 && !streams.IsPartialBatch(name, gap) { // A later gap follows stored offsets. A start that was recorded again must not hide it.
 			gap.From = startOffset
 		}
 		if !gap.IsEmpty() {
@@ -222,6 +222,7 @@ func (c *consumer) refreshReader(ctx context.Context, partition partitionMetadat
 	if stream.GetPlacement(c.target.Definition.GetStreamCatalog(), name).SkippedTo < gap.From { // SKIP STREAM accepts a truncation.
 		reader.gap.Tag = streams.GetTag(name, gap.From)
 	}
+	reader.isPartialBatch = streams.IsPartialBatch(name, gap)
 	reader.savedOffset.Store(gap.From)
 	ctx, reader.cancel = context.WithCancel(ctx)
 	c.readers[partition.partitionKey] = reader

@@ -5,14 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/zeebo/xxh3"
 
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/stream"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
@@ -44,10 +47,12 @@ type partitionReader struct {
 	progress  *viewProgress
 	partition partitionMetadata
 	// gap is the offsets that remain to be read, with the tag of the batch before them.
-	gap         schema.StreamRange
-	savedOffset atomic.Uint64
-	hasEnded    atomic.Bool
-	cancel      context.CancelFunc
+	gap schema.StreamRange
+	// isPartialBatch says that the target has some partitions of the batch with exactly gap. Only that batch adds the others.
+	isPartialBatch bool
+	savedOffset    atomic.Uint64
+	hasEnded       atomic.Bool
+	cancel         context.CancelFunc
 
 	transform *view.Transform
 	// fetchBytes is the size of the next fetch, and expectedBytes what it is likely to return.
@@ -62,7 +67,9 @@ type partitionReader struct {
 func (r *partitionReader) run(ctx context.Context) {
 	key := r.partition.partitionKey
 	r.fetchBytes, r.expectedBytes = firstFetchBytes, firstFetchBytes
-	if wasPaused := r.progress.beginPartition(key, r.gap, r.input.Table.IsStopped); wasPaused {
+	if wasPaused := r.progress.beginPartition(key, r.gap, r.input.Table.IsStopped); r.isPartialBatch {
+		r.fetchBytes, r.expectedBytes = maximumFetchBytes, maximumFetchBytes
+	} else if wasPaused {
 		r.suspects = schema.OffsetRange{From: r.gap.From, To: r.gap.From + 1}
 	}
 	if err := r.readGap(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, errTurnFailed) {
@@ -91,6 +98,9 @@ func (r *partitionReader) readGap(ctx context.Context) error {
 		isCurrent, err := r.runTurn(ctx)
 		if errors.Is(err, kerr.OffsetOutOfRange) {
 			return r.explainMissingOffset(ctx)
+		}
+		if r.isPartialBatch && errcode.Is(err, stream.ConflictCode) {
+			return r.newPartialBatchError()
 		}
 		if err != nil || isCurrent && !wait.Sleep(ctx, r.getFlushDelay()) {
 			return err
@@ -136,7 +146,11 @@ func (r *partitionReader) readBatch(ctx context.Context) (isCurrent bool, err er
 	if err != nil {
 		return false, err
 	}
-	fetched, err := r.brokers.fetchRange(ctx, r.partition, r.selectOffsets(), r.fetchBytes, r.settings.MaxMessageCount)
+	messageLimit := r.settings.MaxMessageCount
+	if r.isPartialBatch {
+		messageLimit = math.MaxInt
+	}
+	fetched, err := r.brokers.fetchRange(ctx, r.partition, r.selectOffsets(), r.fetchBytes, messageLimit)
 	if err != nil || fetched.IsEmpty() {
 		admission.Release()
 		if err == nil {
@@ -222,7 +236,18 @@ func (r *partitionReader) isolateDamagedBatch(damaged *damagedBatchError) error 
 	return &pauseError{cause: damaged.Error(), action: fmt.Sprintf("To give it up, run %s.", r.formatSkip(min(damaged.endOffset, r.gap.To)))}
 }
 
+func (r *partitionReader) newPartialBatchError() error {
+	return &pauseError{
+		cause: fmt.Sprintf("a recovery has found only some partitions of the batch that ends before offset %d, and its messages now give other rows, "+
+			"as after a change of the view or with now()", r.gap.To),
+		action: fmt.Sprintf("Insert its absent rows, or give them up. Then run %s.", r.formatSkip(r.gap.To)),
+	}
+}
+
 func (r *partitionReader) formatSkip(offset uint64) string {
+	if r.isPartialBatch { // It can be given up only as a whole.
+		offset = r.gap.To
+	}
 	command := sql.AlterCommand{Kind: sql.SkipStream, Stream: r.gap.Name, Target: offset}
 	return fmt.Sprintf("`ALTER TABLE %s %s`", ddl.GetName(r.target.Definition), command.FormatStreamCommand())
 }

@@ -26,12 +26,12 @@ const salvageConcurrency = 8
 
 // SalvageRequest is the body of a POST to SalvagePath. Each field that is set narrows the selection of held inserts.
 type SalvageRequest struct {
-	Action recovery.Action `json:"action"` // recovery.List if it is absent.
-	Table  string          `json:"table,omitempty"`
-	Shard  int             `json:"shard,omitempty"`
-	Reason replay.Reason   `json:"reason,omitempty"`
-	Token  string          `json:"token,omitempty"` // An insert_deduplication_token.
-	IDs    []string        `json:"ids,omitempty"`
+	Action recovery.Action   `json:"action"` // recovery.List if it is absent.
+	Table  string            `json:"table,omitempty"`
+	Shard  int               `json:"shard,omitempty"`
+	Reason replay.ReasonList `json:"reason,omitempty"` // Selects the inserts that have no other reason.
+	Token  string            `json:"token,omitempty"`  // An insert_deduplication_token.
+	IDs    []string          `json:"ids,omitempty"`
 	// All is required for a replay or a discard without IDs.
 	All bool `json:"all,omitempty"`
 	// SkipViews makes a replay add nothing to the materialized views of the table.
@@ -80,7 +80,7 @@ func (r SalvageRequest) validate(shardCount int) error {
 		return errcode.New(errcode.BadArguments, "%s needs either the IDs that `lodestone salvage list` prints, or --all", r.Action)
 	case r.Shard < 0 || r.Shard > shardCount:
 		return errcode.New(errcode.BadArguments, "shard %d does not exist, expected 1 to %d", r.Shard, shardCount)
-	case r.Reason != "" && !r.Reason.IsHeld():
+	case !replay.MakeReasonList(replay.ListHoldReasons()...).Includes(r.Reason):
 		return errcode.New(errcode.BadArguments, "unknown reason %q, expected one of %v", r.Reason, replay.ListHoldReasons())
 	}
 	for _, id := range r.IDs {
@@ -115,7 +115,7 @@ func (h *Handler) runSalvage(ctx context.Context, request SalvageRequest) (*Salv
 		command := recovery.Command{
 			PeerClient: h.config.PeerClient, TableUUID: groups[index].table.UUID, Action: request.Action,
 			IsSelected: func(insert recovery.HeldInsert) bool {
-				return (request.Reason == "" || insert.Reason == request.Reason) && (request.Token == "" || insert.BlockID == hex.EncodeToString(tokenID[:])) &&
+				return (request.Reason == "" || request.Reason.Includes(insert.Reason)) && (request.Token == "" || insert.BlockID == hex.EncodeToString(tokenID[:])) &&
 					(len(request.IDs) == 0 || isRequested[insert.ID])
 			},
 		}
