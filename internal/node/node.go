@@ -26,6 +26,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/foundation/version"
 	"lodestone.example/lodestone.git/internal/node/engine"
+	"lodestone.example/lodestone.git/internal/node/querylog"
 	"lodestone.example/lodestone.git/internal/node/server/admin"
 	"lodestone.example/lodestone.git/internal/node/server/httpapi"
 	"lodestone.example/lodestone.git/internal/node/server/native"
@@ -268,10 +269,13 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	}
 	queryDisk.RegisterMetrics(prometheus.DefaultRegisterer)
 	n.host.GetDiskBudget().SetSpaceReclaimer(queryDisk.ReclaimSpace)
-	statements := engine.New(engine.Config{Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory,
+	queryLog := querylog.New(filepath.Join(n.DataDirectory, "query_log"), querylog.DefaultFileBytes)
+	n.runUntilCleanup(func(ctx context.Context) { queryLog.Run(ctx, n.Logger) })
+	statements := engine.New(engine.Config{QueryLog: queryLog, Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Ingest: inserts, Streams: streamService,
 		Projections: n.startProjections(tables, partCache, budget),
 		Logger:      n.Logger, GetCurrentTopology: n.currentTopology.Load, QueryMemoryLimitBytes: budget.queryBytes, QueryDisk: queryDisk})
+	statements.RegisterMetrics(prometheus.DefaultRegisterer)
 	n.runUntilCleanup(statements.GetKafka().Run)
 	n.runUntilCleanup(func(ctx context.Context) { statements.RunArchives(ctx, delayedExpiries) })
 	var monitor coordinator.Monitor

@@ -19,6 +19,8 @@ import (
 type memoryTable struct {
 	fields []column.Field
 	block  *column.Block
+	// zoneName is the session_timezone of its expressions.
+	zoneName string
 }
 
 func newMemoryTable(t *testing.T, rows [][]string) memoryTable {
@@ -41,7 +43,7 @@ func newMemoryTable(t *testing.T, rows [][]string) memoryTable {
 			block.Vectors[index] = encodeDictionary(block.Vectors[index])
 		}
 	}
-	return memoryTable{fields, block}
+	return memoryTable{fields: fields, block: block}
 }
 
 func encodeDictionary(vector column.Vector) column.Vector {
@@ -72,6 +74,13 @@ func (m memoryTable) evaluate(t *testing.T, text string, start, end int) (string
 	if err != nil {
 		return "", err
 	}
+	if m.zoneName != "" {
+		expressions, err := expr.ApplyTimeZone([]sql.Expression{expression}, m.zoneName, m.fields, expr.Options{})
+		if err != nil {
+			return "", err
+		}
+		expression = expressions[0]
+	}
 	program, err := expr.Compile(expression, m.fields, expr.Options{})
 	if err != nil {
 		return "", err
@@ -79,7 +88,7 @@ func (m memoryTable) evaluate(t *testing.T, text string, start, end int) (string
 	var output strings.Builder
 	writer, err := format.NewWriter(resultFormat, &output, format.WriterOptions{})
 	require.NoError(t, err)
-	require.NoError(t, writer.WriteHeader([]column.Field{{Name: "result", Type: program.Type()}}))
+	require.NoError(t, writer.WriteHeader([]column.Field{{Name: "result", Type: program.Type().WithDefaultZone(m.zoneName)}}))
 	evaluator, middle := program.NewEvaluator(), start+(end-start)*2/3
 	for _, block := range []*column.Block{m.block.Slice(start, middle), m.block.Slice(middle, end)} {
 		results, err := evaluator.Evaluate(block)
@@ -93,15 +102,24 @@ func (m memoryTable) evaluate(t *testing.T, text string, start, end int) (string
 }
 
 // TestExpressions compares values and types without a cluster, which makes many more cases affordable.
-func TestExpressions(t *testing.T) {
+func TestExpressions(t *testing.T) { compareExpressions(t, "", 3000, "any") }
+
+func TestExpressionsInSessionTimeZone(t *testing.T) {
+	compareExpressions(t, "America/Los_Angeles", 150, "temporal", "calendar", "condition", "string")
+}
+
+func compareExpressions(t *testing.T, zoneName string, countPerClass int, classes ...string) {
 	const rowCount = 120
 	random := newRandom(0)
 	rows := generateRows(random, rowCount)
-	engine := startReference(t, "CREATE TABLE t "+formatColumnList()+" ENGINE = Memory", formatInsert("t", rows))
+	// In ClickHouse, the functions of a column without a zone use the zone of the session that has created it.
+	engine := startReference(t, "CREATE TABLE source "+formatColumnList()+" ENGINE = Memory", formatInsert("source", rows),
+		"SET session_timezone = '"+zoneName+"'", "CREATE TABLE t "+formatColumnList()+" ENGINE = Memory", "INSERT INTO t SELECT * FROM source")
 	table, g := newMemoryTable(t, rows), newGrammar(random)
 	var outcomes tally
-	for range 3000 * *caseFactor {
-		text := g.generate("any", 1+random.IntN(3))
+	table.zoneName = zoneName
+	for index := range countPerClass * len(classes) * *caseFactor {
+		text := g.generate(classes[index%len(classes)], 1+random.IntN(3))
 		start, end := g.chooseRows(rowCount)
 		actual, err := table.evaluate(t, text, start, end)
 		query := fmt.Sprintf("SELECT %s AS result FROM (SELECT * FROM t LIMIT %d, %d)", text, start, end-start)

@@ -104,6 +104,7 @@ type Type struct {
 	Precision      int         // Decimal: total digits.
 	Scale          int         // Decimal, DateTime64: fractional digits.
 	Length         int         // FixedString: bytes.
+	IsZoneImplicit bool        // TimeZone is that of a session, and is omitted from the name. See WithDefaultZone.
 	TimeZone       string      // DateTime, DateTime64. Empty means UTC and is omitted from the name.
 	EnumValues     []EnumValue // Sorted by Value.
 	Elements       []*Type     // Array: the element. Map: key and value. Tuple: the fields.
@@ -227,7 +228,7 @@ func (t *Type) formatParameters(linePrefix string) []string {
 	case KindFixedString:
 		parameters = []string{fmt.Sprint(t.Length)}
 	}
-	if t.TimeZone != "" {
+	if t.TimeZone != "" && !t.IsZoneImplicit {
 		parameters = append(parameters, "'"+t.TimeZone+"'")
 	}
 	for _, member := range t.EnumValues {

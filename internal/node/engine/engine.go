@@ -16,6 +16,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/node/querylog"
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
@@ -43,6 +44,7 @@ type Config struct {
 	Ingest        *ingest.Service
 	Projections   *projection.Store
 	Streams       *streams.Service
+	QueryLog      *querylog.Log
 	Logger        *slog.Logger
 	// GetCurrentTopology returns Topology with the addresses of the last reload.
 	GetCurrentTopology func() *topology.Topology
@@ -97,7 +99,9 @@ type Result struct {
 	ReadRows, ReadBytes       uint64
 	WrittenRows, WrittenBytes uint64
 	ResultRows                uint64
-	RowsBeforeLimit           *uint64 // Nil without LIMIT.
+	RowsBeforeLimit           *uint64         // Nil without LIMIT.
+	PeakMemoryBytes           int64           // On this node.
+	TableNames                []sql.TableName // Of the tables that were read.
 }
 
 // execution is one running statement.

@@ -97,6 +97,12 @@ func (l *processList) remove(p *process) {
 	delete(l.processes, p.id)
 }
 
+func (l *processList) count() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.processes)
+}
+
 func (l *processList) find(id string) *process {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -39,7 +39,7 @@ func (x *execution) runQuery(ctx context.Context, statement *sql.Select, output 
 		statistics, err := x.executor.Run(ctx, request, output)
 		x.result = Result{
 			Stale: statistics.Stale, ReadRows: statistics.ReadRows, ReadBytes: statistics.ReadBytes, ResultRows: statistics.ResultRows,
-			RowsBeforeLimit: statistics.RowsBeforeLimit,
+			RowsBeforeLimit: statistics.RowsBeforeLimit, PeakMemoryBytes: statistics.PeakMemoryBytes, TableNames: statistics.TableNames,
 		}
 		return !hasStarted, err
 	})

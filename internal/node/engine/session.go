@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/config/auth"
@@ -79,7 +80,26 @@ func (e *Engine) authorize(session *Session, statement sql.Statement) (*executio
 	if err := checkStatementSize(statement, session.QueryText, statementSettings.MaxQueryBytes); err != nil {
 		return nil, err
 	}
+	if statementSettings.GetTimeZone() != "" && role == auth.Admin && canHaveTimeValue(statement) {
+		return nil, errcode.New(errcode.NotImplemented, "this statement reads its values in UTC, so it is not supported with session_timezone; add SETTINGS session_timezone = ''")
+	}
 	return &execution{Engine: e, session: session, settings: statementSettings}, nil
+}
+
+// canHaveTimeValue reports whether an admin's statement can select stored rows by a value, such as that of a partition.
+func canHaveTimeValue(statement sql.Statement) bool {
+	switch node := statement.(type) {
+	case *sql.CreateDatabase, *sql.DropDatabase, *sql.CreateTable, *sql.CreateView, *sql.CreateNamedQuery, *sql.DropTable, *sql.Rename, *sql.Truncate:
+		return false
+	case *sql.System:
+		return node.Partition.Value != nil
+	case *sql.Optimize:
+		return node.Partition.Value != nil
+	case *sql.AlterTable:
+		kinds := []sql.AlterKind{sql.AddColumn, sql.DropColumn, sql.CommentColumn, sql.ModifyComment}
+		return slices.ContainsFunc(node.Commands, func(command sql.AlterCommand) bool { return !slices.Contains(kinds, command.Kind) })
+	}
+	return true
 }
 
 func checkStatementSize(statement sql.Statement, text string, limitBytes uint64) error {

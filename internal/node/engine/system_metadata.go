@@ -40,6 +40,7 @@ func (e *Engine) defineSystemTables() map[string]*query.VirtualTable {
 		"parts":              e.defineParts(),
 		"processes":          e.defineProcesses(),
 		"projections":        e.defineProjections(),
+		"query_log":          e.defineQueryLog(),
 		"replicas":           e.defineReplicas(),
 		"replicated_fetches": e.defineFetches(),
 		"replication_queue":  e.defineQueue(),

@@ -166,6 +166,7 @@ type compiler struct {
 	reservation Reservation
 	options     Options
 	inputs      []*graph.Node
+	probe       *zoneProbe // Set for ApplyTimeZone.
 	// names and compiled belong to the innermost lambda, which outer encloses. compiled keeps a tree with shared nodes linear.
 	outer    *compiler
 	names    map[string]*graph.Node
@@ -255,7 +256,7 @@ func (c *compiler) build(expression sql.Expression) *graph.Node {
 			return c.builder.AcceptFailedRows(c.compile(e.Arguments[0]))
 		}
 		if e.Parameters == nil && !e.Distinct {
-			return c.builder.Call(e.Name, c.compileList(e.Arguments)...)
+			return c.buildCall(e)
 		}
 	}
 	return c.builder.Fail(errcode.New(errcode.NotImplemented, "%s is not supported in this position", sql.FormatExpression(expression)))
@@ -290,7 +291,7 @@ func (c *compiler) findName(name string) *graph.Node {
 
 func (c *compiler) bindLambda(lambda *sql.Lambda) func([]*graph.Node) *graph.Node {
 	return func(parameters []*graph.Node) *graph.Node {
-		inner := &compiler{builder: c.builder, options: c.options, outer: c, names: map[string]*graph.Node{}, compiled: map[sql.Expression]*graph.Node{}}
+		inner := &compiler{builder: c.builder, options: c.options, probe: c.probe, outer: c, names: map[string]*graph.Node{}, compiled: map[sql.Expression]*graph.Node{}}
 		for index, name := range lambda.Parameters {
 			inner.names[name] = parameters[index]
 		}

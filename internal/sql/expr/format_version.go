@@ -1,6 +1,8 @@
 package expr
 
 import (
+	"strings"
+
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/expr/function"
 )
@@ -11,6 +13,8 @@ func FindVersion4Function(expressions ...sql.Expression) (description string) {
 		sql.Walk(e, func(node sql.Expression) bool {
 			if call, ok := node.(*sql.Function); ok && function.NeedsFormatVersion4(call.Name) {
 				description = "function " + call.Name
+			} else if ok && strings.Contains(call.Name, zoneSeparator) {
+				description = "session_timezone"
 			}
 			return description == ""
 		})

@@ -86,8 +86,12 @@ var implementedDefinitions = map[string]definition{
 		"1 fills the unmatched side of an outer join with NULL, 0 with default values."),
 	"additional_table_filters": define(newStringType("Map", stringType.parse), "{}",
 		func(s *Settings) *string { return &s.AdditionalTableFilters }, "A condition for each read of a table, as in {'events': 'cost > 0'}."),
+	"session_timezone": define(timeZoneType, "", func(s *Settings) *string { return &s.SessionTimeZone },
+		"The zone in which a query reads, computes and writes times whose type names none. Empty means UTC."),
 	"readonly": defineReadonly(),
 
+	"log_queries": define(boolType, "1", func(s *Settings) *bool { return &s.LogQueries }, "0 keeps a statement out of system.query_log."),
+	"log_comment": define(stringType, "", func(s *Settings) *string { return &s.LogComment }, "A text for system.query_log."),
 	"max_query_size": define(uint64Type, "0", func(s *Settings) *uint64 { return &s.MaxQueryBytes },
 		"A statement of more bytes, without insert data, fails. 0 means the limit of the server, which no value raises."),
 	"describe_compact_output": define(boolType, "0", func(s *Settings) *bool { return &s.DescribeCompactOutput },

@@ -57,11 +57,14 @@ type Settings struct {
 	AsteriskHasMaterialized     bool
 	UseProjections              bool
 	RequiresProjection          bool
+	SessionTimeZone             string // See GetTimeZone.
 	JoinUseNulls                bool
 	AdditionalTableFilters      string // A map literal.
 	Readonly                    int    // 1 and 2 allow only reads. A session cannot lower it.
 
 	// Other statements.
+	LogQueries                  bool
+	LogComment                  string `cbor:"-"`
 	MaxQueryBytes               uint64
 	DescribeCompactOutput       bool
 	DescribeIncludeSubcolumns   bool
@@ -142,6 +145,14 @@ func (s *Settings) MeasureChangedValues() (sizeBytes int) {
 		}
 	}
 	return sizeBytes
+}
+
+// GetTimeZone returns the zone of times whose type names none, or the empty string for UTC.
+func (s *Settings) GetTimeZone() string {
+	if strings.EqualFold(s.SessionTimeZone, "UTC") || s.SessionTimeZone == "Etc/UTC" {
+		return ""
+	}
+	return s.SessionTimeZone
 }
 
 // AllowsDeduplication reports whether a table may recognize an insert without a token by its content.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/timezone"
 )
 
 // definition describes one setting.
@@ -131,6 +132,13 @@ func newStringType(name string, parse func(string) (string, error)) valueType[st
 }
 
 var stringType = newStringType("String", func(text string) (string, error) { return text, nil })
+
+var timeZoneType = newStringType("Timezone", func(name string) (string, error) {
+	if !strings.EqualFold(name, "UTC") && !timezone.IsEmbedded(name) {
+		return "", errcode.New(errcode.BadArguments, "the time zone is unknown")
+	}
+	return name, nil
+})
 
 var autoBoolType = newStringType("BoolAuto", func(text string) (string, error) {
 	if strings.EqualFold(text, "auto") {

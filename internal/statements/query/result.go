@@ -37,6 +37,9 @@ type resultWriter struct {
 }
 
 func newResultWriter(x *execution, fields []column.Field, request *Request, output column.BlockWriter) *resultWriter {
+	fields = column.MapSlice(fields, func(field column.Field) column.Field {
+		return column.Field{Name: field.Name, Type: field.Type.WithDefaultZone(x.session.Settings.GetTimeZone())}
+	})
 	return &resultWriter{
 		execution: x, fields: fields, request: request, output: output, expansion: estimateExpansion(fields),
 		buffer: column.NewBlock(fields), reservation: x.environment.Memory.NewReservation(), lastFlush: time.Now(),

@@ -128,3 +128,10 @@ SELECT TABLE_NAME, table_type, table_comment FROM INFORMATION_SCHEMA.TABLES WHER
 SELECT table_name, is_updatable, is_insertable_into FROM information_schema.views WHERE table_schema = 'r' ORDER BY table_name;
 SELECT constraint_name, table_name, column_name FROM information_schema.key_column_usage WHERE table_schema = 'r' AND table_name = 'events' ORDER BY ALL;
 SELECT * FROM information_schema.referential_constraints;
+
+-- session_timezone. ClickHouse applies it to only some functions of a stored column without a zone, so those come from expressions.
+SELECT t, [t], toDateTime64(1, 3), timezone(), toTypeName(now()), today() = toDate(now(), 'Asia/Tokyo') FROM r.events ORDER BY t LIMIT 2 SETTINGS session_timezone = 'Asia/Tokyo';
+SELECT toDate(toDateTime(toUInt32(t))) AS day, count() FROM r.events WHERE toDateTime(toUInt32(t)) >= '2027-03-10 20:00:00' GROUP BY day ORDER BY day SETTINGS session_timezone = 'America/New_York';
+SELECT toStartOfDay(toDateTime(1804900000 + number * 200000)) AS day FROM numbers(2) ORDER BY day WITH FILL FROM toDateTime('2027-03-11 00:00:00') STEP INTERVAL 1 DAY SETTINGS session_timezone = 'America/New_York';
+SELECT a.number, b.number FROM numbers(20) AS a JOIN numbers(2) AS b ON toDate(toDateTime(a.number * 7200)) = toDate(b.number) AND toHour(toDateTime(a.number * 7200 + b.number)) < 12 ORDER BY ALL SETTINGS session_timezone = 'Asia/Kolkata';
+SELECT toUnixTimestamp(JSONExtract('{"a": "2027-01-01 00:00:00"}', 'a', 'DateTime')) AS a, toDateTime(0) IN ('1970-01-01 09:00:00') AS b, arrayMap(x -> toHour(toDateTime(x)), [0]) AS c SETTINGS session_timezone = 'Asia/Tokyo';

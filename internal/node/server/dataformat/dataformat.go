@@ -3,6 +3,7 @@
 package dataformat
 
 import (
+	"fmt"
 	"io"
 	"strings"
 
@@ -22,6 +23,9 @@ import (
 // Load decodes all of data, which is in the named format, and appends it to insert, which has an admission.
 // With needsStrictHeader, data must have a header that satisfies format.ReaderOptions.StrictHeader.
 func Load(insert *ingest.Insert, formatName string, data io.Reader, needsStrictHeader bool, session *engine.Session, s *settings.Settings) error {
+	if err := checkTimeZone(insert, formatName, s); err != nil {
+		return err
+	}
 	options := makeReaderOptions(insert, s)
 	lacksHeader := needsStrictHeader
 	options.StrictHeader, options.RecordColumnNames = needsStrictHeader, func() {
@@ -29,6 +33,11 @@ func Load(insert *ingest.Insert, formatName string, data io.Reader, needsStrictH
 		insert.Input().RecordColumnNames()
 	}
 	options.EvaluateExpression = newValueEvaluator(insert, session)
+	if s.GetTimeZone() != "" {
+		options.EvaluateExpression = func(string, *column.Type) (column.Vector, error) {
+			return nil, newTimeZoneError("an expression in VALUES")
+		}
+	}
 	data = insert.Input().HashStream(formatName, data, &options)
 	reader, err := format.NewReader(formatName, data, options)
 	if err != nil {
@@ -44,6 +53,23 @@ func Load(insert *ingest.Insert, formatName string, data io.Reader, needsStrictH
 		return err
 	}
 	return insert.DeferInputError(err, data)
+}
+
+// checkTimeZone refuses text that session_timezone would give other values. Equal input must have one identity in every session.
+func checkTimeZone(insert *ingest.Insert, formatName string, s *settings.Settings) error {
+	if s.GetTimeZone() == "" || !format.IsText(strings.ToLower(formatName)) {
+		return nil
+	}
+	for _, field := range insert.Fields() {
+		if field.Type.UsesDefaultZone() {
+			return newTimeZoneError(fmt.Sprintf("text for column %q, whose type names no zone,", field.Name))
+		}
+	}
+	return nil
+}
+
+func newTimeZoneError(subject string) error {
+	return errcode.New(errcode.NotImplemented, "%s is not supported with session_timezone; set it to '' for the insert, and write an offset such as +09:00 after each time", subject)
 }
 
 // AppendBlock checks a block that nativeblock decoded, and appends it to insert.
@@ -97,7 +123,7 @@ func evaluateValue(insert *ingest.Insert, text string, t *column.Type, session *
 			return sql.MapChildren(e, bindParameters)
 		}
 		name := sql.FormatExpression(parameter)
-		constant, err := plan.EvaluateParameter(parameter, session.Parameters)
+		constant, err := plan.EvaluateParameter(parameter, session.Parameters, "")
 		options.Constants[name] = constant
 		return sql.NewIdentifier(name), err
 	}

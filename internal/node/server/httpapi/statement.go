@@ -43,6 +43,8 @@ type statement struct {
 	parameters *parameters
 	session    engine.Session
 	sessionKey sessionKey
+	parsed     sql.Statement // Nil until the statement has been read.
+	result     engine.Result
 	settings   settings.Settings // With the SETTINGS clause applied.
 	// finishSession starts the timeout of the session, after the response.
 	finishSession func()
@@ -82,7 +84,9 @@ func (s *Server) serveStatement(w http.ResponseWriter, r *http.Request) {
 	if err == nil {
 		defer clientconn.BeginRequest(r.Context())()                  // Until here, the connection limit can close the connection.
 		_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout)) // For 100 Continue. On a closed connection the write fails too.
-		err = x.run(user)
+		if err = x.run(user); x.session.QueryID != "" {
+			s.config.Engine.LogStatement(&x.session, x.parsed, start, x.result, err)
+		}
 	}
 	if err == nil {
 		x.response.summary.ElapsedNanos = uint64(time.Since(start))
@@ -124,9 +128,11 @@ func (x *statement) runStatement() error {
 	if err != nil {
 		return err
 	}
+	x.parsed, x.session.QueryText = parsed, text
 	if x.settings, err = x.session.GetSettings(parsed); err != nil {
 		return err
 	}
+	x.response.setHeader(httpwire.HeaderTimeZone, cmp.Or(x.settings.GetTimeZone(), "UTC"))
 	// The driver sends that setting exactly with the calls that it repeats, apart from streamed reads.
 	x.response.isRepeatedByDriver = x.settings.WaitEndOfQuery && isClickHouseConnect(x.request)
 	x.response.hasProgressHeader = x.settings.SendProgressInHTTPHeaders
@@ -135,7 +141,6 @@ func (x *statement) runStatement() error {
 		return x.runInsert(insert, text[insert.DataOffset:])
 	}
 	x.releaseInput()
-	x.session.QueryText = text
 	switch parsed.(type) {
 	case *sql.Set, *sql.Use:
 		return x.changeSession(parsed)
@@ -210,7 +215,8 @@ func (x *statement) runInsert(parsed *sql.Insert, dataPrefix string) error {
 	if result.RowCount == 0 && !hasContent && !isStream {
 		return errcode.New(errcode.NoDataToInsert, "the INSERT has no data")
 	}
-	x.recordResult(engine.Result{Duplicate: result.Duplicate, WrittenRows: result.RowCount, WrittenBytes: result.SizeBytes})
+	x.result = engine.Result{Duplicate: result.Duplicate, WrittenRows: result.RowCount, WrittenBytes: result.SizeBytes}
+	x.recordResult(x.result)
 	return nil
 }
 
@@ -276,7 +282,7 @@ func (x *statement) execute(parsed sql.Statement) error {
 		}
 	}
 	result, err := x.config.Engine.Execute(x.request.Context(), &x.session, parsed, output)
-	if err != nil {
+	if x.result = result; err != nil {
 		return err
 	}
 	x.recordResult(result)

@@ -43,6 +43,7 @@ type statement struct {
 	progress     proto.Progress // The totals of the statement.
 	sentProgress proto.Progress // The sums of the Progress packets.
 	startTime    time.Time
+	result       engine.Result
 	batchCounts  batchCounts // Of the blocks that are received.
 	// receivedBlockCount counts the blocks that have been acknowledged. relayBlocks can make them arrive again.
 	receivedBlockCount int
@@ -120,8 +121,10 @@ func (s *statement) reserveFrame(sizeBytes int) error {
 	return nil
 }
 
-func (s *statement) run() error {
+func (s *statement) run() (err error) {
 	session := s.session
+	var parsed sql.Statement
+	defer func() { s.server.config.Engine.LogStatement(&session, parsed, s.startTime, s.result, err) }()
 	session.QueryID, session.QueryText, session.Parameters = s.query.id, s.query.text, map[string]string{}
 	if session.QueryID == "" {
 		session.QueryID = uuid.NewString()
@@ -136,8 +139,7 @@ func (s *statement) run() error {
 			return err
 		}
 	}
-	parsed, err := sql.ParseWithParameters(s.query.text, session.Parameters)
-	if err != nil {
+	if parsed, err = sql.ParseWithParameters(s.query.text, session.Parameters); err != nil {
 		return err
 	}
 	if s.settings, err = session.GetSettings(parsed); err != nil {
@@ -180,6 +182,7 @@ func (s *statement) execute(session *engine.Session, parsed sql.Statement) error
 		}
 	}
 	result, err := s.server.config.Engine.Execute(ctx, session, parsed, s)
+	s.result = result
 	// For any other statement, EndOfStream would say that it took effect.
 	if _, isSelect := parsed.(*sql.Select); isSelect && errcode.Is(err, errcode.QueryWasCancelled) && errors.Is(context.Cause(ctx), errCancelled) {
 		return errCancelled
@@ -248,6 +251,7 @@ func (s *statement) runInsert(session *engine.Session, parsed *sql.Insert) (err 
 	if err == nil && hasInlineData && result == (ingest.Result{}) { // A client that has blocks to send would take success for their outcome.
 		return errcode.New(errcode.NoDataToInsert, "the text after VALUES or the format has no rows; to send blocks, end the statement before %.64q", data)
 	}
+	s.result = engine.Result{WrittenRows: result.RowCount, WrittenBytes: result.SizeBytes}
 	if s.progress = (proto.Progress{WroteRows: result.RowCount, WroteBytes: result.SizeBytes}); err == nil {
 		s.appendProfileEvents()
 	}

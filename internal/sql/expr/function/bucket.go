@@ -78,7 +78,7 @@ func (b *Builder) truncateTime(node *Node, unit *timeUnit, count int64, zoneArgu
 		t.Kind = column.KindDateTime64
 	}
 	node = b.applyZone(node, zoneArgument)
-	switch zone := cast.GetZone(t); {
+	switch zone := b.getZone(t); {
 	case unit.months != 0 || unit.days > 1:
 		if isExtended {
 			return b.mapDays(node, column.Date32, increasing, func(days int64) int64 { return unit.truncateDays(days, count) })
@@ -116,7 +116,7 @@ func (u *timeUnit) truncateDays(days, count int64) int64 {
 // truncateSeconds follows ClickHouse's three ways to count steps: several hours on the local clock, minutes
 // from 1970, and other steps from the start of the day unless the zone has whole hours.
 func (b *Builder) truncateSeconds(node *Node, t *column.Type, step int64, isHours bool) *Node {
-	zone := cast.GetZone(t)
+	zone := b.getZone(t)
 	var compute func(seconds int64) int64
 	switch {
 	case isHours && step > secondsPerHour:

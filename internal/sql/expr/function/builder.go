@@ -51,7 +51,7 @@ type Builder struct {
 	err         error
 	name        string // The function that the user called, for error messages.
 	nodeIDs     map[*Node]uint32
-	memoized    map[string]*Node
+	memoized    map[string]memoizedNode
 	literals    map[any]*Node
 	// DependsOnEnvironment is set once a result depends on the time, the session or the node.
 	DependsOnEnvironment bool
@@ -63,6 +63,10 @@ type Builder struct {
 	DependsOnTime bool
 	// TimeZones lists the time zones that arguments have named.
 	TimeZones []string
+	// DefaultZone is the zone of times whose type names none, for the calls that follow. Empty means UTC.
+	DefaultZone string
+	// DefaultZoneUseCount grows with each call whose result can depend on a DefaultZone other than UTC.
+	DefaultZoneUseCount int
 	// ChecksOverflow makes each step that would wrap or saturate fail with ErrOverflow.
 	ChecksOverflow bool
 	// Version is the function version, such as schema.CurrentFunctionVersion.
@@ -73,6 +77,11 @@ type Builder struct {
 	IsTableExpression bool
 }
 
+type memoizedNode struct {
+	node            *Node
+	usesDefaultZone bool
+}
+
 // NewBuilder returns a builder for one graph, whose nodes and constants budget holds.
 func NewBuilder(environment Environment, budget *graph.Budget) *Builder {
 	return &Builder{
@@ -80,7 +89,7 @@ func NewBuilder(environment Environment, budget *graph.Budget) *Builder {
 		budget:      budget,
 		Version:     schema.CurrentFunctionVersion,
 		nodeIDs:     map[*Node]uint32{},
-		memoized:    map[string]*Node{},
+		memoized:    map[string]memoizedNode{},
 		literals:    map[any]*Node{},
 	}
 }
@@ -141,13 +150,20 @@ func (b *Builder) memoize(label string, operands []*Node, build func() *Node) *N
 		}
 		key = binary.LittleEndian.AppendUint32(key, id)
 	}
-	node, ok := b.memoized[string(key)]
+	if b.DefaultZone != "" { // No label begins with a zero byte.
+		key = slices.Concat([]byte("\x00"+b.DefaultZone+"\x00"), key)
+	}
+	entry, ok := b.memoized[string(key)]
 	if !ok {
 		b.hold(nodeBytes + len(key))
-		node = build()
-		b.memoized[string(key)] = node
+		previousUseCount := b.DefaultZoneUseCount
+		entry.node = build()
+		entry.usesDefaultZone = b.DefaultZoneUseCount != previousUseCount
+		b.memoized[string(key)] = entry
+	} else if entry.usesDefaultZone {
+		b.DefaultZoneUseCount++
 	}
-	return node
+	return entry.node
 }
 
 // bindLowCardinality applies ClickHouse's rule: a result is LowCardinality if its only variable argument is.

@@ -229,8 +229,8 @@ func (b *Builder) floorDivide(node *Node, divisor int64) *Node {
 
 // mapLocalTime computes a function of the local time, in seconds since 1970-01-01 00:00:00 local.
 func (b *Builder) mapLocalTime(node *Node, t *column.Type, compute func(local int64) int64) *Node {
-	zone := cast.GetZone(node.Type)
-	return b.fromInt64(b.mapIntegers(b.getSeconds(node, ""), nil, func(seconds int64) int64 {
+	zone := b.getZone(node.Type)
+	return b.fromInt64(b.mapIntegers(b.getSeconds(node, "UTC"), nil, func(seconds int64) int64 {
 		return compute(seconds + zone.GetOffset(seconds))
 	}), t)
 }
@@ -240,7 +240,7 @@ func (b *Builder) getSecondOfDay(node *Node) *Node {
 	if node.Type.Kind != column.KindDateTime {
 		return b.mapLocalTime(node, column.UInt32, func(local int64) int64 { return floorModulo(local, secondsPerDay) })
 	}
-	zone := cast.GetZone(node.Type)
+	zone := b.getZone(node.Type)
 	return b.apply(column.UInt32, newUnaryOperation(func(results, times []uint32) {
 		offset, isCommon := cast.FindCommonOffset(zone, times)
 		for row, seconds := range times {

@@ -85,7 +85,7 @@ func (b *Builder) parseOperand(text string, t *column.Type) *Node {
 	value := column.NewVector(t)
 	options := textvalue.Options{TimeSyntax: b.getVersionMode().GetTimeSyntax(t), ChecksUnixUnit: !b.IsTableExpression}
 	options.CountsOffsetDigits = b.getVersionMode()&cast.Version4 != 0
-	err := textvalue.NewParser(t, options)(value, []byte(text))
+	err := textvalue.NewParser(b.localize(t), options)(value, []byte(text))
 	switch {
 	case err == nil && cast.IsDate(t) && len(text) > len("YYYY-MM-DD"):
 		return b.fail(errcode.TypeMismatch, "cannot compare %s with %q, which has a time of day", t, text)

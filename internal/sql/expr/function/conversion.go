@@ -212,12 +212,12 @@ func (b *Builder) convertWithMode(node *Node, t *column.Type, mode cast.Mode) *N
 		return node
 	}
 	return b.memoize(fmt.Sprint("convert ", t, mode, b.ChecksOverflow), []*Node{node}, func() *Node {
-		conversion, err := cast.Prepare(node.Type, t, b.getConversionMode(node.Type, t, mode))
+		conversion, err := b.prepareConversion(node.Type, t, b.getConversionMode(node.Type, t, mode))
 		if err != nil {
 			return b.fail(errcode.IllegalTypeOfArgument, "%w", err)
 		}
 		if t.Nullable && !conversion.CanFail && !node.Type.Kind.IsString() && mode == 0 {
-			if plain, _ := cast.Prepare(node.Type.Base(), t.Base(), mode); plain.IsMonotonic {
+			if plain, _ := b.prepareConversion(node.Type.Base(), t.Base(), mode); plain.IsMonotonic {
 				return b.retype(b.addNulls(b.convert(b.unwrap(node), t.Base()), b.getNullMask(node)), t)
 			}
 		}

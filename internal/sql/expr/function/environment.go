@@ -24,7 +24,11 @@ func listEnvironmentFunctions() []definition {
 	const inspectsType = handlesNulls | handlesLowCardinality
 	return []definition{
 		defineText("version", false, func(Environment) string { return version.ClickHouse }),
-		defineText("timezone serverTimezone", false, func(Environment) string { return "UTC" }),
+		defineText("serverTimezone", false, func(Environment) string { return "UTC" }),
+		{"timezone", 0, 0, caseInsensitive, func(b *Builder, _ []*Node) *Node {
+			b.DependsOnEnvironment = true
+			return b.NewLiteral(cmp.Or(b.localize(column.DateTime).TimeZone, "UTC"))
+		}},
 		defineText("hostName", true, func(e Environment) string { return e.HostName }),
 		defineText("displayName", true, func(e Environment) string { return e.HostName }),
 		defineText("currentDatabase current_database database schema", true, func(e Environment) string { return cmp.Or(e.Database, "default") }),
@@ -54,7 +58,7 @@ func listEnvironmentFunctions() []definition {
 		}},
 		{"timezoneOf timeZoneOf", 1, 1, handlesNulls, func(b *Builder, arguments []*Node) *Node {
 			b.requireKinds(hasTimeOfDay, arguments...)
-			return b.NewLiteral(cmp.Or(arguments[0].Type.TimeZone, "UTC"))
+			return b.NewLiteral(cmp.Or(b.localize(arguments[0].Type).TimeZone, "UTC"))
 		}},
 		{"finalizeAggregation", 1, 1, needsFormatVersion4, bindFinalizeAggregation},
 		{"identity", 1, 1, inspectsType, func(_ *Builder, arguments []*Node) *Node { return arguments[0] }},

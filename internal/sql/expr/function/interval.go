@@ -117,7 +117,7 @@ func (o arithmeticOperator) bindTemporal(b *Builder, left, right *Node) *Node {
 func (b *Builder) addInterval(node *Node, unit *timeUnit, count *Node) *Node {
 	t := *node.Type
 	if unit.days+unit.months != 0 {
-		if cast.IsDate(&t) && unit.days != 0 || cast.GetZone(&t).IsFixed() && unit.days != 0 {
+		if cast.IsDate(&t) && unit.days != 0 || b.getZone(&t).IsFixed() && unit.days != 0 {
 			ticksPerDay := int64(1)
 			if !cast.IsDate(&t) {
 				ticksPerDay = secondsPerDay * cast.PowerOfTen(t.Scale)
@@ -157,7 +157,7 @@ func (u *timeUnit) shiftDays(days, count int64) int64 {
 // addCalendarInterval adds days or months to the local date, and keeps the local time of day.
 func (b *Builder) addCalendarInterval(node *Node, unit *timeUnit, count *Node) *Node {
 	t := node.Type
-	zone, multiplier := cast.GetZone(t), cast.PowerOfTen(t.Scale)
+	zone, multiplier := b.getZone(t), cast.PowerOfTen(t.Scale)
 	minimum := int64(math.MinInt64)
 	if (t.Kind == column.KindDate || t.Kind == column.KindDateTime) && !b.ChecksOverflow {
 		minimum = 0
@@ -202,7 +202,7 @@ func bindDateDifference(b *Builder, arguments []*Node) *Node {
 		case unit.seconds != 0:
 			seconds := b.getSeconds(node, zoneName)
 			if unit.seconds == secondsPerHour { // ClickHouse counts hours from the offset that the zone had in 1970.
-				seconds = subtraction.apply(b, column.Int64, seconds, b.NewLiteral(cast.GetZone(&column.Type{TimeZone: zoneName}).GetOffset(0)))
+				seconds = subtraction.apply(b, column.Int64, seconds, b.NewLiteral(b.getZone(&column.Type{Kind: column.KindDateTime, TimeZone: zoneName}).GetOffset(0)))
 			}
 			return b.floorDivide(seconds, unit.seconds)
 		}

@@ -59,7 +59,7 @@ func listJSONFunctions() []definition {
 		}},
 		{"JSONExtract", 2, variadic, dropsLowCardinality, func(b *Builder, arguments []*Node) *Node {
 			value, t := b.followTypedJSONPath(arguments)
-			return b.apply(t, newJSONExtraction(t), value)
+			return b.apply(t, newJSONExtraction(b.localize(t)), value)
 		}},
 		{"JSONExtractKeysAndValues", 2, variadic, dropsLowCardinality, bindJSONKeysAndValues},
 	}
@@ -207,7 +207,7 @@ func mapJSONMembers(t, extractedType *column.Type, kind jsontext.Kind, appendMem
 func bindJSONKeysAndValues(b *Builder, arguments []*Node) *Node {
 	object, valueType := b.followTypedJSONPath(arguments)
 	t := column.ArrayOf(column.TupleOf(column.String, valueType))
-	return b.apply(t, mapJSONMembers(t, valueType, jsontext.Object, func(m jsonMember) {
+	return b.apply(t, mapJSONMembers(t, b.localize(valueType), jsontext.Object, func(m jsonMember) {
 		if fields := m.elements.(*column.Tuple).Fields; m.extractor.Append(fields[1], m.value) {
 			fields[0].(*column.Strings).Append(m.key.Unquote())
 		}

@@ -261,7 +261,7 @@ func (b *Builder) convertMembers(values column.Vector, from, t *column.Type) (*c
 			mode |= cast.Version3 // So is a Unix time of ambiguous unit.
 		}
 	}
-	conversion, err := cast.Prepare(from, t.WithNullable(true), mode)
+	conversion, err := b.prepareConversion(from, t.WithNullable(true), mode)
 	if err != nil {
 		return nil, err
 	}

@@ -20,7 +20,7 @@ func listTimeFunctions() []definition {
 		}},
 		{"timezoneOffset timeZoneOffset", 1, 1, 0, func(b *Builder, arguments []*Node) *Node {
 			b.requireKinds(hasTimeOfDay, arguments[0])
-			return b.fromInt64(b.mapIntegers(b.getSeconds(arguments[0], ""), nil, cast.GetZone(arguments[0].Type).GetOffset), column.Int32)
+			return b.fromInt64(b.mapIntegers(b.getSeconds(arguments[0], ""), nil, b.getZone(arguments[0].Type).GetOffset), column.Int32)
 		}},
 		{"toUnixTimestamp", 1, 2, 0, func(b *Builder, arguments []*Node) *Node {
 			if kind := arguments[0].Type.Kind; kind == column.KindDateTime64 || isNumber(kind) || kind.IsEnum() {
@@ -29,7 +29,7 @@ func listTimeFunctions() []definition {
 			midnight := b.call("toDateTime", arguments...)
 			seconds := b.convert(midnight, column.UInt32)
 			// East of UTC, toDateTime moves the first Date to the next midnight.
-			if arguments[0].Type.Kind == column.KindDate && b.err == nil && cast.GetZone(midnight.Type).GetOffset(0) > 0 &&
+			if arguments[0].Type.Kind == column.KindDate && b.err == nil && b.getZone(midnight.Type).GetOffset(0) > 0 &&
 				!b.omitsCorrection(schema.FunctionVersion4) {
 				return b.call("if", b.convert(arguments[0], column.UInt16), seconds, b.convert(arguments[0], column.UInt32))
 			}
@@ -123,7 +123,7 @@ func bindFormatDateTime(b *Builder, arguments []*Node) *Node {
 	}
 	b.requireKinds(column.Kind.IsTemporal, arguments[0])
 	t := &column.Type{Kind: column.KindDateTime64, Scale: arguments[0].Type.Scale, TimeZone: b.getZoneName(arguments[0].Type, arguments[2:])}
-	zone, multiplier := cast.GetZone(t), cast.PowerOfTen(t.Scale)
+	zone, multiplier := b.getZone(t), cast.PowerOfTen(t.Scale)
 	clampsYear := cast.CanExceedCalendar(arguments[0].Type) && !b.omitsCorrection(schema.FunctionVersion4)
 	operation := formatValues(func(buffer []byte, ticks int64) []byte {
 		if clampsYear {

@@ -80,6 +80,7 @@ type analyzer struct {
 	database     string
 	viewDepth    int
 	dictionaries map[sql.TableName]*dictionary
+	timeZone     string // See applyTimeZone.
 }
 
 func newAnalyzer(ctx context.Context, host Host, options Options, reservation expr.Reservation) *analyzer {
@@ -87,7 +88,7 @@ func newAnalyzer(ctx context.Context, host Host, options Options, reservation ex
 		ctx: ctx, host: host, options: options,
 		types: map[string]*column.Type{}, constants: map[string]bool{}, nodes: newNodeTable(), parameters: map[string]bound{},
 		constantColumns: map[string]bool{}, scalarTuples: map[sql.Expression]bool{},
-		reservation: reservation, database: host.GetExpressionOptions().Database, dictionaries: map[sql.TableName]*dictionary{},
+		timeZone: options.Settings.GetTimeZone(), reservation: reservation, database: host.GetExpressionOptions().Database, dictionaries: map[sql.TableName]*dictionary{},
 	}
 }
 
@@ -193,13 +194,16 @@ func (a *analyzer) compileExpressions(expressions []sql.Expression) (*expr.Progr
 	if err := a.ctx.Err(); err != nil {
 		return nil, err
 	}
-	var inputs []column.Field
+	return expr.CompileAll(expressions, a.listInputs(expressions), a.host.GetExpressionOptions())
+}
+
+func (a *analyzer) listInputs(expressions []sql.Expression) (inputs []column.Field) {
 	for _, name := range listNames(expressions...) {
 		if !a.constants[name] {
 			inputs = append(inputs, column.Field{Name: name, Type: a.types[name]})
 		}
 	}
-	return expr.CompileAll(expressions, inputs, a.host.GetExpressionOptions())
+	return inputs
 }
 
 // canFail reports whether the value of a row can make one of the resolved expressions fail. The step that evaluates an
@@ -242,6 +246,9 @@ func (a *analyzer) addColumns(pipeline *Pipeline, expressions ...sql.Expression)
 	}
 	names, step := make([]string, len(expressions)), Step{}
 	for index, e := range expressions {
+		if err := a.applyTimeZone(&e); err != nil {
+			return nil, err
+		}
 		names[index] = a.newName("", types[index])
 		step.Compute = append(step.Compute, NamedExpression{Name: names[index], Expression: Expression{e}})
 	}
@@ -302,6 +309,8 @@ func findChangedStatementSetting(outer, inner *settings.Settings) string {
 		return "read_scope"
 	case inner.SkipUnavailableShards != outer.SkipUnavailableShards:
 		return "skip_unavailable_shards"
+	case inner.GetTimeZone() != outer.GetTimeZone():
+		return "session_timezone"
 	case inner.MaxRowsToRead != outer.MaxRowsToRead:
 		return "max_rows_to_read"
 	case inner.InsertDeduplicationToken != outer.InsertDeduplicationToken:

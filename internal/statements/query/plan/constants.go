@@ -38,17 +38,17 @@ func (b *binder) bindParameter(parameter *sql.Parameter) (bound, error) {
 	if err := b.reserveBytes(3 * (len(text) + valueCount*measureLargestDefault(t))); err != nil {
 		return bound{}, err
 	}
-	constant, err := EvaluateParameter(parameter, b.options.Parameters)
+	constant, err := EvaluateParameter(parameter, b.options.Parameters, b.timeZone)
 	if err != nil {
 		return bound{}, err
 	}
-	literal := sql.NewIdentifier(string(textvalue.NewLiteralFormatter(t)(nil, constant.Value, 0)))
+	literal := sql.NewIdentifier(string(textvalue.NewLiteralFormatter(t.WithDefaultZone(b.timeZone))(nil, constant.Value, 0)))
 	b.parameters[name] = bound{value: b.addConstant(name, t, constant.Value), label: sql.NewCall("_CAST", literal, &sql.Literal{Value: t.String()})}
 	return b.parameters[name], nil
 }
 
-// EvaluateParameter returns the value of parameter, given the text of each query parameter.
-func EvaluateParameter(parameter *sql.Parameter, values map[string]string) (expr.Constant, error) {
+// EvaluateParameter returns the value of parameter, given the text of each query parameter and the default zone.
+func EvaluateParameter(parameter *sql.Parameter, values map[string]string, zoneName string) (expr.Constant, error) {
 	text, ok := values[parameter.Name]
 	if !ok {
 		return expr.Constant{}, errcode.New(errcode.UnknownQueryParameter, "query parameter %s is not set", parameter.Name)
@@ -57,7 +57,7 @@ func EvaluateParameter(parameter *sql.Parameter, values map[string]string) (expr
 	if err != nil {
 		return expr.Constant{}, err
 	}
-	value, err := parseParameter(text, t)
+	value, err := parseParameter(text, t.WithDefaultZone(zoneName))
 	if err != nil {
 		return expr.Constant{}, errcode.New(errcode.BadQueryParameter, "value %.100q of query parameter %s is not of type %s: %w", text, parameter.Name, t, err)
 	}
@@ -252,6 +252,9 @@ func (a *analyzer) evaluateConstant(e sql.Expression, clause string) (expr.Const
 		if !a.constants[name] {
 			return expr.Constant{}, errcode.New(errcode.BadArguments, "%s must be constant, but it uses column %s", clause, name)
 		}
+	}
+	if err := a.applyTimeZone(&e); err != nil {
+		return expr.Constant{}, err
 	}
 	constant, err := expr.EvaluateConstant(e, a.host.GetExpressionOptions())
 	if nullable, ok := constant.Value.(*column.Nullable); ok && err == nil {

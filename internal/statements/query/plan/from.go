@@ -165,11 +165,12 @@ func (b *binder) newSource(source Source, table *scopeTable, definitions []schem
 	}
 	pipeline := &Pipeline{Source: source}
 	if table.stored != nil {
+		resumeTimeZone := b.suspendTimeZone()
 		err := b.addRollups(pipeline, table.stored)
 		if err == nil && b.options.Archive == nil {
 			err = b.addCollapse(pipeline, table.stored, columns, table.isFinal)
 		}
-		if err != nil {
+		if resumeTimeZone(); err != nil {
 			return nil, nil, err
 		}
 		table.isFinal = false

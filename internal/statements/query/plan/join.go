@@ -295,7 +295,7 @@ func (s *selectAnalyzer) analyzeJoinCondition(join *Join, condition sql.Expressi
 	if join.Strictness == sql.JoinAny && join.Kind == sql.InnerJoin && others != nil {
 		return errcode.New(errcode.NotImplemented, "INNER ANY JOIN is supported only with equalities in ON")
 	}
-	return nil
+	return s.applyTimeZone(&join.Condition.Expression)
 }
 
 // addComputedJoinKey is addJoinKey for a pair of resolved expressions.

@@ -33,6 +33,9 @@ func (b *binder) expandNamedQuery(definition *schema.Table) (result relation, er
 	if b.viewDepth == maximumViewDepth {
 		return relation{}, errcode.New(errcode.TooDeepAST, "views and dictionaries are nested more than %d levels deep, or read each other", maximumViewDepth)
 	}
+	if definition.Engine == schema.DictionaryEngine {
+		defer b.suspendTimeZone()()
+	}
 	outerDatabase := b.database
 	b.database, b.viewDepth = definition.NamedQuery.Database, b.viewDepth+1
 	defer func() {

@@ -13,6 +13,7 @@ import (
 // optimizePipeline moves filters toward the source and computed columns past limits, passes limits to sorts, removes
 // the columns that nothing uses and sets the Output of each step. It changes and returns pipeline.
 func (a *analyzer) optimizePipeline(pipeline *Pipeline) *Pipeline {
+	defer a.suspendTimeZone()() // The calls of the steps have their zones.
 	omitCollapse(pipeline)
 	a.shortenReplacement(pipeline)
 	a.pushFilters(pipeline)

@@ -39,6 +39,9 @@ func (s *selectAnalyzer) addFill(c *clauses) error {
 			if err := s.resolveFill(fill, item.Fill); err != nil {
 				return err
 			}
+			if err := s.applyTimeZone(&fill.From.Expression, &fill.To.Expression, &fill.Next.Expression); err != nil {
+				return err
+			}
 			s.pipeline.addStep(Step{Fill: fill})
 		}
 		prefix = append(prefix, key.Name)

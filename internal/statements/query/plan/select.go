@@ -166,6 +166,9 @@ func (s *selectAnalyzer) addFilter(condition sql.Expression, clause string) erro
 			return err
 		}
 		rewritten, err := s.rewrite(operand, clause)
+		if err == nil {
+			err = s.applyTimeZone(&rewritten)
+		}
 		if err != nil {
 			return err
 		}
