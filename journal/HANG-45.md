@@ -26,4 +26,11 @@ stopped and `status` blamed the disks of the intact members, or the old keys rep
 
 **Second fix.** [Each ensemble has its own identity](ensemble-identity.md). Open are ensembles with equal tokens, and a retired coordinator whose successor is down.
 
+**Five that split.** Two old members were paused while three erased ones founded an ensemble, and one founder was killed before it had a log. On its return the old members
+barred its founding, and nobody had a majority. An empty member now completes a begun founding whose members, with the empty ones, are a majority without history.
+It would have done the same if the old members had stayed silent.
+
+**No sound rule for the rest.** Members that restore one file without contact cannot agree on anything but that file. A retired coordinator whose successor is down sees the same
+member list as one that moves back to its former address, so a record of retired addresses would block that move.
+
 **Tests.** `TestOldCoordinatorJoinsNewEnsembleWithoutItsLog`. `TestPausedCoordinatorJoinsNewEnsemble`, `TestRemountedCoordinatorJoinsNewEnsemble` and `TestRetiredCoordinatorDoesNotDisplaceItsSuccessor` cover the second fix.

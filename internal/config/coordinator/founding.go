@@ -51,6 +51,24 @@ func chooseToken(cluster *config.Config, ownURL string, peers []*peerState) stri
 	}
 }
 
+// findBegunFounding returns the token of a founding in which the member called name completes a majority without history, or "".
+// Peers of other ensembles are then a minority. They count as little as if they were silent, and leave theirs afterwards.
+func findBegunFounding(cluster *config.Config, name string, peers []*peerState) string {
+	for _, founder := range peers {
+		founders := slices.DeleteFunc(slices.Clone(peers), func(peer *peerState) bool {
+			if peer.revision == 0 {
+				return peer.isReleased || peer.token != "" && peer.token != founder.token
+			}
+			return peer.clusterID != founder.clusterID
+		})
+		if founder.token != "" && founder.revision != 0 && len(founders)+1 > len(cluster.Coordinators)/2 &&
+			!slices.ContainsFunc(founders, func(peer *peerState) bool { return !peer.allowsFounding(name) }) {
+			return founder.token
+		}
+	}
+	return ""
+}
+
 // getTokenPath is in the member's directory, so that the token is set aside with the log.
 func getTokenPath(dataDirectory string) string {
 	return filepath.Join(datadir.ToMemberDir(dataDirectory), "founding-token")

@@ -45,6 +45,10 @@ func rejoinEnsemble(ctx context.Context, client *peerClient, settings *embed.Con
 				logger.Warn("the data directory is empty; joining the running ensemble as a new member")
 				return joinedID, nil
 			}
+			if token := findBegunFounding(cluster, member.Name, peers); token != "" {
+				settings.InitialClusterToken = token
+				return 0, ctx.Err()
+			}
 			interval = rejoinRetryInterval
 		case hasMajority:
 			if token := chooseToken(cluster, formatPeerURL(cluster, member), peers); token != "" {
