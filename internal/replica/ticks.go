@@ -23,6 +23,7 @@ func (h *Host) runTicks(ctx context.Context) {
 		}
 		hasChanged, nextExpiry := h.links.expire(now, resumedAt)
 		if hasChanged {
+			h.registry.SuspectMembers()
 			h.tickGroups()
 		}
 		if !now.Before(tickAt) {

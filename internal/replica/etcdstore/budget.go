@@ -31,7 +31,9 @@ func (s *Store) isDisconnected(member int) bool {
 }
 
 // allowProbe reports whether the budget permits a probe of member now.
-func (s *Store) allowProbe(member int) bool { return s.isDisconnected(member) || s.speculation.Allow() }
+func (s *Store) allowProbe(member int) bool {
+	return s.isDisconnected(member) || s.speculation.Allow() || s.extraProbeCount.Add(-1) >= 0
+}
 
 // waitForHedge returns when member may receive a hedged read, and reports whether ctx is still active. It waits for the
 // budget only as long as a queue can explain the delay, because an outage is not known until every member has been asked.

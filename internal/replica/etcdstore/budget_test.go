@@ -91,3 +91,21 @@ func TestPaddingOfLargeClusterStartsWithOneWrite(t *testing.T) {
 		t.Errorf("writes in each round: %v, expected %v at the start", roundSizes, expected)
 	}
 }
+
+func TestSilentReplicaCausesProbeWithoutBudget(t *testing.T) {
+	t.Parallel()
+	var probeCount atomic.Int64
+	store := openLargeClusterStore(t, shardtest.StartEtcd(t), func(_ context.Context, request any) error {
+		if read, isRead := request.(*etcdserverpb.RangeRequest); isRead && read.GetSerializable() {
+			probeCount.Add(1)
+		}
+		return nil
+	})
+	require.NoError(t, store.ReadGroup(t.Context())) // Its probe takes the budget.
+	previousCount := probeCount.Load()
+	store.SuspectMembers()
+	require.NoError(t, store.ReadGroup(t.Context()))
+	if probeCount.Load() == previousCount {
+		t.Error("the read after SuspectMembers was not preceded by a probe")
+	}
+}

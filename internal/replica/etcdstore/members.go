@@ -27,7 +27,7 @@ var (
 type memberState struct {
 	calls    map[*memberCall]struct{} // Those in flight.
 	raftTerm uint64                   // The highest in its responses, or 0.
-	// hasTimedOut says that a call has timed out when timeoutBytes had arrived from the member.
+	// hasTimedOut says that a call or a probe has timed out when timeoutBytes had arrived from the member.
 	hasTimedOut  bool
 	timeoutBytes int64
 }
@@ -121,6 +121,17 @@ func callMember[T any](ctx context.Context, s *Store, extraTime time.Duration, a
 	return response, s.recordAttempt(ctx, member, min(time.Since(start), timeout), err)
 }
 
+// SuspectMembers follows the silence of another replica, whose zone can have held the member in use. The next call
+// probes first, even without a budget, because a campaign's read would wait over a second for a frozen member.
+func (s *Store) SuspectMembers() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if time.Since(s.suspectedAt) > probeAfterIdle {
+		s.suspectedAt, s.succeededAt = time.Now(), time.Time{}
+		s.extraProbeCount.Store(int64(len(s.members)))
+	}
+}
+
 func (s *Store) isMemberUnconfirmed() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -154,6 +165,11 @@ func (s *Store) probeMembers(first int, timeout time.Duration) {
 			break
 		}
 		result := s.probeMember(member, timeout)
+		if result == memberSilent {
+			s.mutex.Lock()
+			s.recordTimeout(member)
+			s.mutex.Unlock()
+		}
 		if result == memberCurrent || result == memberBehind && chosen < 0 {
 			chosen = member
 		}
@@ -216,6 +232,11 @@ func (s *Store) chooseMember(ctx context.Context, extraTime time.Duration, attem
 	return s.member, min(timeout+timeout*time.Duration(min(attempt, maxAttempt))/2, maxTimeout)
 }
 
+// recordTimeout needs s.mutex.
+func (s *Store) recordTimeout(member int) {
+	s.memberStates[member].hasTimedOut, s.memberStates[member].timeoutBytes = true, s.meter.GetReceivedBytes(s.addresses[member])
+}
+
 // recordAttempt updates the latency or leaves the member that has failed. It returns err with its context.
 func (s *Store) recordAttempt(ctx context.Context, member int, latency time.Duration, err error) error {
 	s.mutex.Lock()
@@ -231,7 +252,7 @@ func (s *Store) recordAttempt(ctx context.Context, member int, latency time.Dura
 		return nil
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
-		s.memberStates[member].hasTimedOut, s.memberStates[member].timeoutBytes = true, s.meter.GetReceivedBytes(s.addresses[member])
+		s.recordTimeout(member)
 	}
 	if s.member == member && !errors.Is(ctx.Err(), context.Canceled) && !errors.Is(err, errLeaderChanged) {
 		s.member, s.succeededAt = (member+1)%len(s.members), time.Time{}

@@ -88,6 +88,7 @@ type Store struct {
 	// isUnreachable holds from a check that has found an outage until the next request that succeeds.
 	isUnreachable    atomic.Bool
 	delayedReadCount atomic.Uint64
+	extraProbeCount  atomic.Int64 // The probes that SuspectMembers has added to the budget, if it is positive.
 	missedDDLCheck   atomic.Pointer[func(context.Context) bool]
 
 	mutex sync.Mutex
@@ -97,6 +98,7 @@ type Store struct {
 	latency      time.Duration // A moving average.
 	measuredAt   time.Time     // Of the last call in that average.
 	succeededAt  time.Time     // Of the last call to member, or zero. A member without a recent one is probed first.
+	suspectedAt  time.Time     // See SuspectMembers.
 	delayedAt    time.Time     // When an attempt last took minTimeout or more.
 	memberStates []memberState
 	// revision is that of the last transaction or full read. A member that reports a lower one is behind.
