@@ -43,7 +43,7 @@ func Run(arguments []string) int {
 	})
 	root.AddCommand(
 		newInitCommand(), newCheckConfigCommand(), newRenewCertificateCommand(), newHashPasswordCommand(),
-		newServerCommand(), newRelocateCommand(), newCoordinatorCommand(), newClusterCommand(),
+		newServerCommand(), newAddNodesCommand(), newReplaceNodeCommand(), newRelocateCommand(), newCoordinatorCommand(), newClusterCommand(),
 		newStatusCommand(), newRestoreCommand(), newSalvageCommand(), newUpgradeCommand(), newSQLCommand(), newInspectCommand(), newDrillCommand(), newVersionCommand(),
 	)
 	root.SetArgs(arguments)

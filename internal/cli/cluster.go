@@ -3,11 +3,13 @@ package cli
 import (
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/config"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
 
 func newClusterCommand() *cobra.Command {
@@ -35,6 +37,9 @@ func newClusterCommand() *cobra.Command {
 	command.AddCommand(up)
 	return command
 }
+
+// configCheckInterval is how often a running cluster looks for nodes that `lodestone add-nodes` has added.
+const configCheckInterval = time.Second
 
 // maxLocalShardCount is how many shards fit in the range of free ports.
 const maxLocalShardCount = 2000
@@ -77,6 +82,14 @@ func runCluster(command *cobra.Command, options localcluster.Options) error {
   For commands  export %s=%s
 `, len(cluster.Nodes), formatQuantity(len(cluster.Coordinators), "coordinator"), scheme, first.HTTPAddress, first.NativeAddress,
 		filepath.Join(cluster.Directory, localcluster.DescriptionFileName), configVariable, cluster.ConfigPath)
-	<-command.Context().Done()
+	for lastProblem := ""; wait.Sleep(command.Context(), configCheckInterval); {
+		added, err := cluster.StartAddedNodes(command.Context())
+		if err != nil && err.Error() != lastProblem {
+			lastProblem = err.Error()
+			command.PrintErrf("cannot start the nodes of the changed cluster file: %v\n", err)
+		} else if added != nil {
+			fmt.Fprintf(command.OutOrStdout(), "Started the added nodes %s to %s.\n", added[0].Name, added[len(added)-1].Name)
+		}
+	}
 	return nil
 }

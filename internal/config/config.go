@@ -153,15 +153,20 @@ func describeDecodeError(err error) error {
 
 // Save validates the configuration and writes it to FileName in its directory. It returns the path.
 func (c *Config) Save() (string, error) {
+	path := c.ResolvePath(FileName)
+	return path, c.SaveAs(path)
+}
+
+// SaveAs validates the configuration and writes it to path.
+func (c *Config) SaveAs(path string) error {
 	if err := c.Validate(); err != nil {
-		return "", err
+		return err
 	}
 	data, err := toml.Marshal(c)
 	if err != nil {
-		return "", err
+		return err
 	}
-	path := c.ResolvePath(FileName)
-	return path, durable.WriteLocalFile(path, data, 0o600)
+	return durable.WriteLocalFile(path, data, 0o600)
 }
 
 // ResolvePath returns the path of a file that the configuration names.

@@ -10,7 +10,6 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -70,15 +69,16 @@ type clientServer interface {
 
 type node struct {
 	Options
-	own             config.Node
-	descriptors     descriptorBudget
-	authenticator   *auth.Authenticator
-	peerServer      *peer.Server
-	peerClient      *peer.Client
-	host            *replica.Host
-	admin           *admin.Handler
-	servers         map[int]clientServer              // By port.
-	currentTopology atomic.Pointer[topology.Topology] // The nodes of the start, with the addresses of the last reload.
+	own           config.Node
+	descriptors   descriptorBudget
+	authenticator *auth.Authenticator
+	peerServer    *peer.Server
+	peerClient    *peer.Client
+	host          *replica.Host
+	admin         *admin.Handler
+	servers       map[int]clientServer // By port.
+	topology      *topology.Topology
+	members       memberSources
 	// failures receives the first error that ends the process.
 	failures chan error
 	// cleanups run in reverse order when Run returns.
@@ -115,9 +115,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		select {
 		case cluster := <-n.Reloads:
 			n.authenticator.SetAccounts(cluster.Users)
-			nodes := n.currentTopology.Load().WithAddresses(cluster.BuildTopology())
-			n.currentTopology.Store(nodes)
-			n.peerClient.UpdateAddresses(nodes)
+			n.reloadAddresses(cluster.BuildTopology())
 			n.Logger.Info("reloaded the users and the node addresses", "user_count", len(cluster.Users))
 		case err := <-n.failures:
 			// The state in memory may be ahead of the disk, so the process ends as in a crash.
@@ -180,7 +178,7 @@ func (n *node) runCleanups() {
 
 func (n *node) assembleServices(budget memoryBudget) error {
 	cluster, nodes := n.Cluster, n.Cluster.BuildTopology()
-	n.currentTopology.Store(nodes)
+	n.topology, n.members.listed = nodes, nodes.Clone()
 	budget.tuneCollector()
 	cores.AddSpareProcessors()
 	scheduler.Default.RegisterMetrics(prometheus.DefaultRegisterer)
@@ -195,7 +193,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	n.addCleanup(func() { _ = etcd.Close() })
 	n.peerServer = peer.NewServer(peer.ServerConfig{Topology: nodes, NodeName: n.Name, TLS: memberTLS, Logger: n.Logger,
 		HandshakeLimit: n.descriptors.peerHandshakeCount})
-	n.peerClient = peer.NewClient(peer.ClientConfig{Topology: nodes, TLS: memberTLS, LocalServer: n.peerServer})
+	n.peerClient = peer.NewClient(peer.ClientConfig{Topology: nodes, TLS: memberTLS, LocalServer: n.peerServer, OnReplaced: n.reportReplacement})
 	n.addCleanup(n.peerClient.Close)
 	shards := shard.NewClient(nodes, n.peerClient)
 
@@ -235,7 +233,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	})
 	tables, err := catalog.Open(catalog.Config{Topology: nodes, NodeName: n.Name, Directory: n.DataDirectory,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Host: n.host, Shards: shards, Logger: n.Logger, DescribeQuery: view.Describe,
-		CheckProjection: plan.CheckProjection, CheckRollup: plan.CheckRollup,
+		CheckProjection: plan.CheckProjection, CheckRollup: plan.CheckRollup, ApplyNodeRecords: n.applyNodeRecords,
 		Registry: n.host.GetRegistry(), FormatVersion: n.host.GetFormatVersion, ManualRestore: cluster.Restore == config.RestoreManual})
 	if err != nil {
 		return err
@@ -243,6 +241,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	n.host.GetRegistry().SetMissedDDLCheck(tables.MayBeBehindWitness)
 	n.addCleanup(tables.Close)
 	n.addCleanup(n.peerServer.Close)
+	n.runUntilCleanup(tables.JoinCluster)
 	findTable := func(uuid string) *schema.Table {
 		if table := tables.GetState().FindTableByUUID(uuid); table != nil {
 			return table.Definition
@@ -251,7 +250,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	}
 	shards.SetTableFinder(findTable)
 	inserts, err := ingest.New(ingest.Config{NodeName: n.Name, Shard: n.own.Shard, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards, Streams: shards,
-		ReadShardSize: shards.ReadSize,
+		ReadShardSize: shards.ReadSize, LookUpFormerHomes: shards.LookUpFormerHomes,
 		FormatVersion: n.host.GetFormatVersion, FindTable: findTable, Catalog: tables, MayHaveOlderInserts: n.host.MayHaveOlderInserts(), ApplyDiskReserve: n.host.ApplyDiskReserve,
 		SpillDirectory: filepath.Join(n.DataDirectory, "tmp", "ingest"), CheckViews: view.CheckRows, MemoryBytes: budget.ingestBytes})
 	if err != nil {
@@ -263,6 +262,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	streamService := &streams.Service{Shard: n.own.Shard, Catalog: tables, Host: n.host, Shards: shards, Logger: n.Logger}
 	n.runUntilCleanup(streamService.FinishHandovers)
 	n.runUntilCleanup(streamService.Balance)
+	n.runUntilCleanup(streamService.Spread)
 	queryDisk, err := operator.OpenDisk(filepath.Join(n.DataDirectory, "tmp", "query"), n.host.GetDiskBudget().GetSpareBytes)
 	if err != nil {
 		return err
@@ -274,14 +274,14 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	statements := engine.New(engine.Config{QueryLog: queryLog, Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Ingest: inserts, Streams: streamService,
 		Projections: n.startProjections(tables, partCache, budget),
-		Logger:      n.Logger, GetCurrentTopology: n.currentTopology.Load, QueryMemoryLimitBytes: budget.queryBytes, QueryDisk: queryDisk})
+		Logger:      n.Logger, QueryMemoryLimitBytes: budget.queryBytes, QueryDisk: queryDisk})
 	statements.RegisterMetrics(prometheus.DefaultRegisterer)
 	n.runUntilCleanup(statements.GetKafka().Run)
 	n.runUntilCleanup(func(ctx context.Context) { statements.RunArchives(ctx, delayedExpiries) })
 	var monitor coordinator.Monitor
 	n.admin = admin.New(admin.Config{Topology: nodes, NodeName: n.Name, RestoreMode: cluster.Restore, Authenticator: n.authenticator,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Logger: n.Logger,
-		GetCurrentTopology: n.currentTopology.Load, ListKafkaStatuses: statements.GetKafka().ListStatuses,
+		ListKafkaStatuses: statements.GetKafka().ListStatuses,
 		CheckCoordinators: func(ctx context.Context) []coordinator.MemberStatus {
 			return monitor.ListMembers(ctx, cluster, etcd)
 		}})
@@ -299,6 +299,11 @@ func (n *node) assembleServices(budget memoryBudget) error {
 // startListeners binds the ports only after the start, so that until then a connection is refused at
 // once instead of timing out. HTTP comes last, because it answers the readiness check.
 func (n *node) startListeners() error {
+	select {
+	case err := <-n.failures: // Such as the replacement of this node, after which it must not register.
+		return err
+	default:
+	}
 	publicTLS, err := n.Cluster.LoadPublicTLS()
 	if err != nil {
 		return err

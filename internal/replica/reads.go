@@ -100,6 +100,9 @@ func (g *group) createStaleSnapshot(plannedVersion, maximumIndex uint64) (*part.
 		if err := json.Unmarshal(committed.Definition, table); err != nil {
 			return nil, err
 		}
+		if table.LastDropVersion > state.Version { // It describes the rows, which are still those of the log.
+			table.LastDropVersion = 0
+		}
 	}
 	snapshot, err := g.createSnapshot(manifest.Position{}, part.ReadOptions{MaximumIndex: maximumIndex}, true)
 	if err == nil {

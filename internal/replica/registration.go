@@ -11,6 +11,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/membership"
 	"lodestone.example/lodestone.git/internal/replica/etcdstore"
 )
 
@@ -59,17 +60,19 @@ func (h *Host) checkRegistration(ctx context.Context, keys etcdstore.Incarnation
 		return err
 	}
 	var own etcdstore.Incarnation
+	members := h.config.Topology.GetMembers()
 	h.changeProcesses(func(table *processTable) {
-		for replica, name := range h.names {
-			table.applyRegistration(replica, registrations[name].Incarnation)
+		for replica, node := range members.Shards[h.node.Shard-1] {
+			table.applyRegistration(replica, registrations[membership.GetRegistrationName(members, node)].Incarnation)
 		}
 		own = table.own
 	})
-	registered := registrations[h.node.Name]
+	name := membership.GetRegistrationName(members, h.node)
+	registered := registrations[name]
 	if h.hasFailed.Load() || registered.Process == own.Process && slices.Equal(registered.Supersedes, own.Supersedes) {
 		return nil
 	}
-	return keys.ReplaceRegistration(ctx, h.node.Name, registered, own)
+	return keys.ReplaceRegistration(ctx, name, registered, own)
 }
 
 // changeProcesses applies change, and passes its consequences to the peers and the groups.

@@ -229,7 +229,7 @@ func (p *parser) parseAlter() *AlterTable {
 func (p *parser) parseAlterCommand() AlterCommand {
 	command := AlterCommand{Kind: acceptAny(p, AddColumn, DropColumn, CommentColumn, ModifyTTL, RemoveTTL, ModifyComment,
 		DropPartition, DetachPartition, AttachPartition, Freeze, Unfreeze, AttachBackup, ModifyQuery, AddProjection, DropProjection, MaterializeProjection,
-		MoveStream, SkipStream, ResumeStreams)}
+		AddShards, MoveStream, SkipStream, ResumeStreams)}
 	switch command.Kind {
 	case ModifyQuery:
 		command.Query = p.parseSelect()
@@ -250,6 +250,8 @@ func (p *parser) parseAlterCommand() AlterCommand {
 	case ModifyTTL:
 		command.TTL = p.parseTTL()
 	case RemoveTTL, ResumeStreams:
+	case AddShards:
+		p.parseShardCount(&command)
 	case MoveStream, SkipStream:
 		p.parseStreamTarget(&command)
 	case AttachBackup:

@@ -113,7 +113,7 @@ type AlterCommand struct {
 	Query            *Select              // ModifyQuery.
 	BackupName       string               // Freeze, Unfreeze and AttachBackup.
 	Stream           string               // MoveStream and SkipStream.
-	Target           uint64               // The shard of MoveStream, or the offset of SkipStream.
+	Target           uint64               // The shard of MoveStream, the offset of SkipStream, or the shard count of AddShards or 0.
 }
 
 // AlterTable is ALTER TABLE.

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -125,11 +126,7 @@ func Start(t testing.TB, options localcluster.Options) *Cluster {
 	started, err := localcluster.Start(t.Context(), options)
 	require.NoError(t, err)
 	cluster := &Cluster{Cluster: started}
-	for _, node := range started.Nodes {
-		connection := client.New(node.ClientOptions)
-		t.Cleanup(connection.Close)
-		cluster.Nodes = append(cluster.Nodes, &Node{Node: node, Client: connection})
-	}
+	cluster.connectNodes(t)
 	t.Cleanup(func() {
 		started.Abort()
 		if t.Failed() {
@@ -137,6 +134,36 @@ func Start(t testing.TB, options localcluster.Options) *Cluster {
 		}
 	})
 	return cluster
+}
+
+// connectNodes appends the nodes that c.Nodes lacks.
+func (c *Cluster) connectNodes(t testing.TB) {
+	for _, node := range c.Cluster.Nodes[len(c.Nodes):] {
+		connection := client.New(node.ClientOptions)
+		t.Cleanup(connection.Close)
+		c.Nodes = append(c.Nodes, &Node{Node: node, Client: connection})
+	}
+}
+
+// WaitForAddedNodes starts the nodes that have been appended to the cluster file, and waits until each running node knows them.
+func (c *Cluster) WaitForAddedNodes(t testing.TB) {
+	t.Helper()
+	_, err := c.StartAddedNodes(t.Context())
+	c.connectNodes(t)
+	require.NoError(t, err)
+	for _, node := range c.Nodes {
+		if node.IsRunning() {
+			node.WaitForResult(t, "SELECT count() FROM system.clusters", fmt.Sprint(len(c.Nodes)))
+		}
+	}
+}
+
+// GrowTo gives the running cluster shardCount shards. Its tables keep theirs.
+func (c *Cluster) GrowTo(t testing.TB, shardCount int) {
+	t.Helper()
+	err := c.AddShards(t.Context(), shardCount)
+	c.WaitForAddedNodes(t)
+	require.NoError(t, err)
 }
 
 func (c *Cluster) printLogs(t testing.TB) {

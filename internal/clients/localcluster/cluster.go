@@ -182,27 +182,34 @@ func checkReuse(existing *config.Config, options Options) error {
 	return nil
 }
 
-func (c *Cluster) createProcesses() (err error) {
-	binary := c.options.Binary
-	if binary == "" {
-		if binary, err = os.Executable(); err != nil {
-			return err
-		}
-	}
+// createNodes appends the nodes of the cluster file that c.Nodes lacks.
+func (c *Cluster) createNodes() error {
 	clientOptions, err := c.loadClientOptions()
 	if err != nil {
 		return err
 	}
-	for _, member := range c.Config.BuildTopology().ListNodes() {
+	for _, member := range c.Config.BuildTopology().ListNodes()[len(c.Nodes):] {
 		clientOptions.Address = member.HTTPAddress
-		node := &Node{Process: c.newProcess(binary, "server", member.Name), Shard: member.Shard,
+		node := &Node{Process: c.newProcess(c.options.Binary, "server", member.Name), Shard: member.Shard,
 			HTTPAddress: member.HTTPAddress, NativeAddress: member.NativeAddress, ClientOptions: clientOptions}
 		node.Zone = member.Zone
 		node.checkReady = func(ctx context.Context) error { return node.requestPath(ctx, "/health/ready") }
 		c.Nodes = append(c.Nodes, node)
 	}
+	return nil
+}
+
+func (c *Cluster) createProcesses() (err error) {
+	if c.options.Binary == "" {
+		if c.options.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	if err := c.createNodes(); err != nil {
+		return err
+	}
 	for _, member := range c.Config.Coordinators {
-		process := c.newProcess(binary, "coordinator", member.Name)
+		process := c.newProcess(c.options.Binary, "coordinator", member.Name)
 		process.Zone = member.Zone
 		endpoint := config.JoinAddress(member.Host, member.ClientPort)
 		process.checkReady = func(ctx context.Context) error { return coordinator.CheckMember(ctx, c.Config, member) }

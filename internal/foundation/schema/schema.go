@@ -54,7 +54,7 @@ type Table struct {
 	Name     string `json:"name"`
 	// Version numbers the DDL operations on the table, from 1 for its creation. It only increases.
 	Version uint64 `json:"version"`
-	// FenceVersion is the version of the last change of the table's columns, or of the names that resolve to it.
+	// FenceVersion is the version of the last change of the table's columns or shards, or of the names that resolve to it.
 	// A shard refuses a request that was planned before it.
 	FenceVersion uint64 `json:"fence_version,omitempty"`
 	// ShardCount only increases. The table uses shards 1 to ShardCount.
@@ -75,7 +75,7 @@ type Table struct {
 
 	// Growths lists each increase of ShardCount, in order.
 	Growths []Growth `json:"growths,omitempty"`
-	// LastDropVersion is the version of the last drop of a partition since the first of Growths, or 0. See growth.CheckRead.
+	// LastDropVersion is the version of the last drop of a partition in a table with Growths, or 0. See growth.CheckRead.
 	LastDropVersion uint64 `json:"last_drop_version,omitempty"`
 
 	Replacing   *Replacing   `json:"replacing,omitempty"`

@@ -14,13 +14,13 @@ const ReplicaCount = 3
 
 // Node is one storage node.
 type Node struct {
-	Name          string
-	Shard         int    // From 1.
-	Replica       int    // Index within the shard, from 0.
-	Zone          string // Empty in a cluster without zones.
-	PeerAddress   string
-	HTTPAddress   string
-	NativeAddress string
+	Name          string `json:"name"`
+	Shard         int    `json:"shard"`          // From 1.
+	Replica       int    `json:"replica"`        // Index within the shard, from 0.
+	Zone          string `json:"zone,omitempty"` // Empty in a cluster without zones.
+	PeerAddress   string `json:"peer_address"`
+	HTTPAddress   string `json:"http_address"`
+	NativeAddress string `json:"native_address"`
 }
 
 // Topology is shared by pointer, and is safe for concurrent use. Its fields are immutable. While a node runs, its
@@ -43,6 +43,11 @@ type Members struct {
 	Shards [][ReplicaCount]Node // Shards[0] is shard 1.
 	// RetiredAddresses has, by the name of each node that was replaced, the peer addresses at which it may no longer run.
 	RetiredAddresses map[string][]string
+}
+
+// IsRetired reports whether a node at another address has replaced node.
+func (m Members) IsRetired(node Node) bool {
+	return slices.Contains(m.RetiredAddresses[node.Name], node.PeerAddress)
 }
 
 // GetMembers returns the present members.

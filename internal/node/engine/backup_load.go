@@ -50,11 +50,11 @@ func (x *execution) loadBackup(ctx context.Context, table *schema.Table, stateme
 	if err := x.checkShardCount(table); err != nil && (statement.Cluster != "" || !request.AllowsNewerRows) {
 		return err
 	}
-	nodes, copies, err := x.findBackupCopies(ctx, x.listNodes(table, statement.Cluster != ""), request)
+	nodes, copies, err := x.findBackupCopies(ctx, table, x.listNodes(table, statement.Cluster != ""), request)
 	if err == nil {
 		err = cmp.Or(replay.CheckBackupIsComplete(copies, expectedRowCount), replay.CheckBackupCopiesAgree(copies))
 	}
-	if err == nil && len(copies) == table.ShardCount { // Otherwise another shard can have the partition.
+	if err == nil && len(copies) >= countFrozenShards(table, slices.Concat(copies...)) { // Otherwise another shard can have the partition.
 		err = replay.CheckBackupHasPartitions(slices.Concat(copies...), request.LoadedPartitionIDs)
 	}
 	if err == nil && !request.AllowsNewerRows {
@@ -67,8 +67,9 @@ func (x *execution) loadBackup(ctx context.Context, table *schema.Table, stateme
 	return x.maintainOnNodes(ctx, nodes, request)
 }
 
-// findBackupCopies returns those of nodes that have the backup, and their inspections for each shard. Every shard of nodes needs a copy.
-func (x *execution) findBackupCopies(ctx context.Context, nodes []topology.Node, request maintenanceRequest) (
+// findBackupCopies returns those of nodes that have the backup, and their inspections for each shard. Every shard of nodes needs a copy,
+// unless it was added after the FREEZE.
+func (x *execution) findBackupCopies(ctx context.Context, table *schema.Table, nodes []topology.Node, request maintenanceRequest) (
 	holders []topology.Node, copies [][]replay.BackupInspection, err error,
 ) {
 	inspections := make([]*replay.BackupInspection, len(nodes))
@@ -84,13 +85,24 @@ func (x *execution) findBackupCopies(ctx context.Context, nodes []topology.Node,
 			holders, byShard[node.Shard] = append(holders, node), append(byShard[node.Shard], *inspections[index])
 		}
 	}
+	copies = slices.Collect(maps.Values(byShard))
+	frozenShardCount := countFrozenShards(table, slices.Concat(copies...))
 	for _, node := range nodes {
-		if byShard[node.Shard] == nil {
+		if byShard[node.Shard] == nil && (node.Shard <= frozenShardCount || holders == nil) {
 			return nil, nil, errcode.New(errcode.NoSuchDataPart, "there is no backup %q of this table in shard %d, such as in shadow/%[1]s/%[3]s of node %s; "+
 				"a backup loads only into the table, by UUID, from which it was taken", request.BackupName, node.Shard, request.TableUUID, node.Name)
 		}
 	}
-	return holders, slices.Collect(maps.Values(byShard)), nil
+	return holders, copies, nil
+}
+
+// countFrozenShards returns the shard count that table had when copies were frozen.
+func countFrozenShards(table *schema.Table, copies []replay.BackupInspection) int {
+	shardCount := table.GetOriginalShardCount()
+	for _, inspection := range copies {
+		shardCount = max(shardCount, inspection.GrownShardCount)
+	}
+	return shardCount
 }
 
 // checkBackupTarget completes the inspections of holders with one of each other shard, and applies replay.CheckBackupTarget.

@@ -46,8 +46,6 @@ type Config struct {
 	Streams       *streams.Service
 	QueryLog      *querylog.Log
 	Logger        *slog.Logger
-	// GetCurrentTopology returns Topology with the addresses of the last reload.
-	GetCurrentTopology func() *topology.Topology
 	// QueryMemoryLimitBytes bounds the memory of all queries on this node. 0 means the default of package query.
 	QueryMemoryLimitBytes int64
 	// QueryDisk holds the temporary files of queries. It can be nil.
@@ -185,6 +183,9 @@ func (x *execution) execute(ctx context.Context, statement sql.Statement) error 
 	case *sql.AlterTable:
 		if kind := node.Commands[0].Kind; len(node.Commands) == 1 && (kind == sql.Freeze || kind == sql.Unfreeze || kind == sql.AttachBackup) {
 			return x.runBackupCommand(ctx, node)
+		}
+		if sql.HasAddShards(node.Commands) {
+			return x.addShards(ctx, node)
 		}
 		if node.Commands[0].Kind.IsForStreams() {
 			return x.alterStreams(ctx, node)

@@ -213,7 +213,7 @@ func (e *Engine) defineClusters() *query.VirtualTable {
 	}
 	getHost := func(n row) string { host, _ := splitAddress(n); return host }
 	return newVirtualTable(func(context.Context, query.VirtualRead) ([]row, error) {
-		return e.config.GetCurrentTopology().ListNodes(), nil
+		return e.config.Topology.ListNodes(), nil
 	},
 		stringColumn("cluster", constant[row](e.config.Topology.ClusterName)),
 		uint32Column("shard_num", func(n row) int { return n.Shard }),

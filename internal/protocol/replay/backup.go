@@ -13,6 +13,8 @@ type BackupInspection struct {
 	HasBackup bool
 	HasList   bool   // The backup lists its parts, so it is known to be complete.
 	RowCount  uint64 // Of all partitions of the backup.
+	// GrownShardCount is the shard count of the table at the FREEZE, or 0 if the table had not grown.
+	GrownShardCount int `cbor:",omitempty"`
 	// Contents has the requested partitions of the backup, by ID.
 	Contents map[string]PartitionContent
 	// LackingIDs are the requested partitions to which the load would return rows.

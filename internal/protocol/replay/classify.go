@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/growth"
 	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/insertion"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
@@ -83,6 +85,8 @@ func (b *Batch) GetSavedCandidate(index int, detachedPartition string) Candidate
 // History is what the catalog and the operator have said about the table.
 type History struct {
 	Table *manifest.Table
+	// Definition is the one that Table encodes. It can be nil for a table that has not grown.
+	Definition *schema.Table
 	// CanKeyVary says that a default such as now() can put the rows of a retry in other partitions.
 	CanKeyVary bool
 	// HasDroppedVaryingDefault says that such a default, which is part of the block ID of an insert without a token, was dropped.
@@ -181,6 +185,9 @@ func listDoubts(candidate Candidate, history History) (reasons []Reason) {
 			}
 		}
 	}
+	if history.hasMoved(candidate) {
+		reasons = append(reasons, Moved)
+	}
 	if !candidate.isWhole(history.Table) {
 		reasons = append(reasons, Incomplete)
 	}
@@ -260,6 +267,15 @@ func (h History) listShareDoubts(share Share, verdict manifest.Verdict) (reasons
 	addReason(Retried, viewDoubt != Uncounted && slices.ContainsFunc(h.Table.ListOperationsAfter(share.TableVersion), canDropRetry))
 	addReason(Unmatched, mayHaveOtherID && share.TableVersion < h.Table.FenceVersion)
 	return reasons
+}
+
+// hasMoved reports whether an added shard can have a retry of candidate. None has while this shard has rows of it.
+func (h History) hasMoved(candidate Candidate) bool {
+	var versions []uint64
+	for _, share := range candidate.Shares {
+		versions = append(versions, share.GetOriginalVersion())
+	}
+	return h.Definition != nil && len(candidate.Verdict.SavedPartitions) == 0 && growth.IsMovedInsert(h.Definition, h.Table.Shard, candidate.Block, versions)
 }
 
 // isWhole reports whether each partition of c has a share, is in the group, or was dropped from table since the insert.

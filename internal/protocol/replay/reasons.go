@@ -29,6 +29,7 @@ const (
 	Counted    Reason = "counted"
 	Uncounted  Reason = "uncounted"
 	Archive    Reason = "archive"
+	Moved      Reason = "moved"
 	Reappeared Reason = "reappeared"
 	Equal      Reason = "equal"
 	Conflict   Reason = "conflict"
@@ -50,6 +51,7 @@ var holdDescriptions = map[Reason]string{
 	Counted:    "the materialized views of its table can have its rows already; if they have, replay it with --skip-views",
 	Uncounted:  "its rows were dropped from the table, but its materialized views lack them; a replay returns them to both",
 	Archive:    "it can be an archive of a materialized view, which can have counted the same inserts again since; compare the table with the source of the view",
+	Moved:      "its token has moved to an added shard, which can have its retry; a replay looks there first",
 	Reappeared: "an operator has discarded another copy of it",
 	Equal:      "the table has an insert with the same values, which can be its retry; if there were two, send one again with a new token",
 	Conflict:   "the table has its token with other values, or only a part of it in other partitions; send the absent rows with a new token",

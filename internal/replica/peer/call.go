@@ -41,7 +41,7 @@ func (c *Client) callMethod(ctx context.Context, nodeName, methodName string, re
 		c.recordFailure(ctx, nodeName)
 		return newTransportError(ctx, nodeName, err, !isSent)
 	}
-	c.nodes[nodeName].failureTime.Store(nil)
+	c.getNodes()[nodeName].failureTime.Store(nil)
 	if result != nil {
 		return result.toError(ctx, nodeName)
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,8 @@ type ClientConfig struct {
 	TLS      *tls.Config // nil for plain TCP.
 	// LocalServer, if not nil, serves the calls to its own node without the network.
 	LocalServer *Server
+	// OnReplaced, if not nil, is called when another node of its shard refuses the node of LocalServer, because that has been replaced.
+	OnReplaced func(error)
 	// ConnectTimeout, if not 0, replaces connectTimeout.
 	ConnectTimeout time.Duration
 }
@@ -42,7 +45,7 @@ type Client struct {
 	config ClientConfig
 	ctx    context.Context
 	cancel context.CancelFunc
-	nodes  map[string]*nodeState // The keys are fixed.
+	nodes  atomic.Pointer[map[string]*nodeState] // It is replaced under mutex, and loses no key.
 
 	mutex     sync.Mutex // Guards idleCount, and the endpoint and pool of each node.
 	idleCount int
@@ -78,10 +81,9 @@ type nodeState struct {
 func NewClient(config ClientConfig) *Client {
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
 	ctx, cancel := context.WithCancel(context.Background())
-	client := &Client{config: config, ctx: ctx, cancel: cancel, nodes: map[string]*nodeState{}}
-	for _, node := range config.Topology.ListNodes() {
-		client.nodes[node.Name] = &nodeState{name: node.Name, endpoint: newEndpoint(node.PeerAddress)}
-	}
+	client := &Client{config: config, ctx: ctx, cancel: cancel}
+	client.nodes.Store(&map[string]*nodeState{})
+	client.UpdateAddresses(config.Topology)
 	go client.sweepIdleConnections()
 	return client
 }
@@ -91,19 +93,23 @@ func (c *Client) Close() {
 	c.cancel()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, node := range c.nodes {
+	for _, node := range c.getNodes() {
 		c.closeIdle(node, len(node.idle))
 		node.retireIdleSession(0)
 	}
 }
 
 // UpdateAddresses makes new connections use the addresses in updated, and ends the calls to a former address, where
-// a frozen process would hold them forever. It adds and removes no nodes.
+// a frozen process would hold them forever. It adds the unknown nodes, and removes none.
 func (c *Client) UpdateAddresses(updated *topology.Topology) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	nodes := maps.Clone(c.getNodes())
+	defer c.nodes.Store(&nodes)
 	for _, member := range updated.ListNodes() {
-		if node, ok := c.nodes[member.Name]; ok && node.endpoint.address != member.PeerAddress {
+		if node, ok := nodes[member.Name]; !ok {
+			nodes[member.Name] = &nodeState{name: member.Name, endpoint: newEndpoint(member.PeerAddress)}
+		} else if node.endpoint.address != member.PeerAddress {
 			node.endpoint.cancel()
 			node.endpoint = newEndpoint(member.PeerAddress)
 			c.closeIdle(node, len(node.idle))
@@ -112,10 +118,12 @@ func (c *Client) UpdateAddresses(updated *topology.Topology) {
 	}
 }
 
+func (c *Client) getNodes() map[string]*nodeState { return *c.nodes.Load() }
+
 // IsSuspected reports whether the last call to the node failed in transport or timed out, within the
 // last 3 s. It is a hint for ordering replicas: calls to a suspected node are still attempted.
 func (c *Client) IsSuspected(nodeName string) bool {
-	node, ok := c.nodes[nodeName]
+	node, ok := c.getNodes()[nodeName]
 	if !ok {
 		return true
 	}
@@ -125,7 +133,7 @@ func (c *Client) IsSuspected(nodeName string) bool {
 
 // findNode fails if a call to nodeName cannot start.
 func (c *Client) findNode(ctx context.Context, nodeName string) (*nodeState, error) {
-	node, ok := c.nodes[nodeName]
+	node, ok := c.getNodes()[nodeName]
 	if !ok {
 		return nil, errors.New("the node is not in the configuration")
 	}
@@ -158,6 +166,9 @@ func (c *Client) connectNode(node *nodeState, isSession bool) (*connection, erro
 			return connected, nil
 		}
 		_ = opened.Close()
+		if errors.Is(err, errReplaced) && message.Shard == message.Sender.Shard && c.config.OnReplaced != nil {
+			c.config.OnReplaced(err)
+		}
 	}
 	c.recordFailure(c.ctx, node.name)
 	if ctx.Err() != nil {
@@ -193,7 +204,7 @@ func (c *Client) recordFailure(ctx context.Context, nodeName string) {
 	if errors.Is(ctx.Err(), context.Canceled) {
 		return
 	}
-	node := c.nodes[nodeName]
+	node := c.getNodes()[nodeName]
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	node.failureTime.Store(new(time.Now()))
@@ -218,7 +229,7 @@ func (c *Client) sweepIdleConnections() {
 func (c *Client) closeUnusedConnections() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, node := range c.nodes {
+	for _, node := range c.getNodes() {
 		count := node.unusedCount
 		if node.sweepsSinceRelease++; count > 0 && count == len(node.idle) && node.sweepsSinceRelease <= lastConnectionSweepCount {
 			count--

@@ -14,6 +14,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
 
 // A frame is a kind byte, a little-endian uint32 payload size, and the payload.
@@ -51,6 +52,7 @@ type failure struct {
 	Message     string
 	IsNotSent   bool // No handler ran.
 	IsPermanent bool
+	IsReplaced  bool `cbor:",omitempty"` // The handshake is refused, because another node has replaced the caller.
 }
 
 func (f *failure) toError(ctx context.Context, nodeName string) error {
@@ -138,6 +140,8 @@ type connection struct {
 	reader    *bufio.Reader
 	version   int  // Of the protocol, from the handshake.
 	isSession bool // From the handshake, on the server.
+	// sender has the name and the peer address of the caller, from the handshake, on the server.
+	sender topology.Node
 	// unreadBytes is the part of the current frame's payload that has not been read.
 	unreadBytes int
 	// output holds frames that are not yet sent. It is nil when empty, so idle connections hold no buffer.

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -31,6 +32,8 @@ func (f *versionFloor) getMinVersion() int {
 // ErrRefused is wrapped when the other node runs, but has another protocol version, cluster or node order.
 var ErrRefused = errors.New("handshake refused")
 
+var errReplaced = fmt.Errorf("%w by another node of the cluster", ErrRefused)
+
 // hello is the first frame of a connection. Every version must be able to decode it, so fields are only added.
 type hello struct {
 	Version     int // The highest that the client speaks. Version 1 compares only this one.
@@ -40,6 +43,8 @@ type hello struct {
 	member             // The node that the client expects to have reached.
 	Sender      member // Zero if the client is no node.
 	IsSession   bool   // The connection is multiplexed.
+	// SenderAddress is the peer address in the cluster file of Sender. 76083bc sends none.
+	SenderAddress string `cbor:",omitempty"`
 }
 
 // member is a node as one cluster file lists it.
@@ -61,9 +66,10 @@ type acceptance struct {
 }
 
 func newHello(nodes *topology.Topology, senderName, receiverName string, minVersion int) hello {
+	sender, _ := nodes.FindNode(senderName)
 	return hello{
 		Version: maxProtocolVersion, MinVersion: minVersion, ClusterName: nodes.ClusterName, ClusterID: nodes.ClusterID,
-		member: findMember(nodes, receiverName), Sender: findMember(nodes, senderName),
+		member: findMember(nodes, receiverName), Sender: findMember(nodes, senderName), SenderAddress: sender.PeerAddress,
 	}
 }
 
@@ -108,11 +114,13 @@ func (s *Server) acceptHello(c *connection, remoteAddress string) error {
 	if err := c.readValue(maxControlBytes, &actual); err != nil {
 		return err
 	}
-	if err := checkHello(actual, s.config.Topology, s.config.NodeName, s.getMinVersion()); err != nil {
+	c.sender = topology.Node{Name: actual.Sender.NodeName, PeerAddress: actual.SenderAddress}
+	mismatch := checkHello(actual, s.config.Topology, s.config.NodeName, s.getMinVersion())
+	if err := cmp.Or(mismatch, s.checkSender(c.sender)); err != nil {
 		if s.refusalLogLimiter.Allow() {
 			s.config.Logger.Warn("refused a peer", "peer", actual.Sender.NodeName, "address", remoteAddress, "error", err)
 		}
-		return errors.Join(err, c.writeEnd(&failure{Message: err.Error()}))
+		return errors.Join(err, c.writeEnd(&failure{Message: err.Error(), IsReplaced: mismatch == nil}))
 	}
 	c.version, c.isSession = min(actual.Version, maxProtocolVersion), actual.IsSession
 	return c.writeHello(acceptance{Version: c.version})
@@ -137,6 +145,9 @@ func exchangeHello(c *connection, message hello) error {
 		var refusal failure
 		if err := c.readValue(MaxMessageBytes, &refusal); err != nil {
 			return err
+		}
+		if refusal.IsReplaced {
+			return fmt.Errorf("%w: %s", errReplaced, refusal.Message)
 		}
 		return fmt.Errorf("%w: %s", ErrRefused, refusal.Message)
 	case kind != frameHello:

@@ -130,7 +130,7 @@ func (c *Client) popIdleOrEnqueue(node *nodeState) (*connection, chan acquisitio
 
 // releaseConnection pools a connection on which the node has just answered.
 func (c *Client) releaseConnection(nodeName string, released *connection) {
-	node := c.nodes[nodeName]
+	node := c.getNodes()[nodeName]
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	node.failureTime.Store(nil)

@@ -52,6 +52,7 @@ type Server struct {
 	cancel                     context.CancelFunc
 	handshakes                 *clientconn.Limiter
 	handlers                   sync.Map // Method name to handler.
+	connections                sync.Map // Each *connection that has finished its handshake, to the context.CancelFunc that closes it.
 	refusalLogLimiter          *rate.Limiter
 	connectionCount, callCount atomic.Uint64
 
@@ -154,6 +155,7 @@ func (s *Server) serveTransport(transport transport, remoteAddress string) {
 			s.config.Logger.Debug("refused peer connection", "address", remoteAddress, "error", err)
 			return
 		}
+		defer s.trackSender(c, cancel)()
 		if c.isSession {
 			s.serveSession(ctx, cancel, c)
 		} else {

@@ -172,7 +172,7 @@ func TestStreamsToFrozenNodeShareHandshakes(t *testing.T) {
 	listener.frozenCount.Store(1000)
 	var waiters []chan acquisition
 	for range 50 {
-		_, waiter := client.popIdleOrEnqueue(client.nodes["s1r1"])
+		_, waiter := client.popIdleOrEnqueue(client.getNodes()["s1r1"])
 		waiters = append(waiters, waiter)
 	}
 	for _, waiter := range waiters {

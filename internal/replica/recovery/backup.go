@@ -91,7 +91,11 @@ func (g *Backups) Freeze(ctx context.Context, request BackupRequest) error {
 		if err := g.Group.RunTask(ctx, func(ctx context.Context) error { return g.verifyBackupSources(ctx, request, files) }); err != nil {
 			return err
 		}
-		return directory.storeParts(request.PartitionID, paths, detachedNames)
+		grownShardCount := 0
+		if snapshot.Table.Growths != nil {
+			grownShardCount = snapshot.Table.ShardCount
+		}
+		return directory.storeParts(request.PartitionID, paths, detachedNames, grownShardCount)
 	})
 }
 

@@ -33,6 +33,8 @@ type backupList struct {
 	Parts         []string `json:"parts"`
 	// Detached names those of Parts that were detached when they were frozen, sorted.
 	Detached []string `json:"detached,omitempty"`
+	// GrownShardCount is the shard count of the table at the last FREEZE, or 0 if the table had not grown.
+	GrownShardCount int `json:"grown_shard_count,omitempty"`
 	// Excluded names the files that an interrupted change can leave beside Parts.
 	Excluded []string `json:"excluded,omitempty"`
 }
@@ -65,8 +67,10 @@ func parseBackupFileName(name string) (inventory.File, bool) {
 	return inventory.ParseFileName(strings.Replace(name, listedPartSuffix, partSuffix, 1))
 }
 
-func (d backupDirectory) writeList(parts, detached, excluded []string) error {
-	return durable.WriteJSON(d.fs, d.getPath(backupListFile), backupList{FormatVersion: backupListVersion, Parts: parts, Detached: detached, Excluded: excluded})
+func (d backupDirectory) writeList(parts, detached, excluded []string, grownShardCount int) error {
+	return durable.WriteJSON(d.fs, d.getPath(backupListFile), backupList{
+		FormatVersion: backupListVersion, Parts: parts, Detached: detached, Excluded: excluded, GrownShardCount: grownShardCount,
+	})
 }
 
 // readCompleteList fails unless the directory holds exactly one backup, and all parts of its list if it has one.
@@ -98,7 +102,7 @@ func (d backupDirectory) readCompleteList() (*backupList, error) {
 
 // replaceParts makes links to sourcePaths the parts of a partition, or of all if partitionID is empty. After an error
 // or a crash the backup has either its earlier parts or the new ones.
-func (d backupDirectory) replaceParts(partitionID string, sourcePaths, detachedNames []string) error {
+func (d backupDirectory) replaceParts(partitionID string, sourcePaths, detachedNames []string, grownShardCount int) error {
 	list, names, err := d.readList()
 	if err == nil && partitionID != "" && list.FormatVersion == 0 { // The new list would vouch for the files of the other partitions.
 		err = errcode.New(errcode.NoSuchDataPart, "%s lacks %s, as an interrupted copy does, so its partitions cannot be changed: "+
@@ -107,6 +111,7 @@ func (d backupDirectory) replaceParts(partitionID string, sourcePaths, detachedN
 	if err != nil {
 		return err
 	}
+	grownShardCount = max(grownShardCount, list.GrownShardCount)
 	isReplaced := func(name string) bool {
 		file, isPart := parseBackupFileName(name)
 		return isPart && (partitionID == "" || file.Partition == partitionID)
@@ -117,7 +122,7 @@ func (d backupDirectory) replaceParts(partitionID string, sourcePaths, detachedN
 	}
 	// The files that this change can leave: those that it removes, and those that it adds.
 	affected := append(subtractNames(names, slices.DeleteFunc(subtractNames(names, list.Excluded), isReplaced)), parts...)
-	if err := d.writeList(list.Parts, list.Detached, subtractNames(affected, list.Parts)); err != nil {
+	if err := d.writeList(list.Parts, list.Detached, subtractNames(affected, list.Parts), grownShardCount); err != nil {
 		return err
 	}
 	for _, path := range sourcePaths {
@@ -131,7 +136,7 @@ func (d backupDirectory) replaceParts(partitionID string, sourcePaths, detachedN
 	detached := append(slices.DeleteFunc(list.Detached, isReplaced), detachedNames...)
 	slices.Sort(detached)
 	obsolete := subtractNames(affected, parts)
-	if err := d.writeList(parts, detached, obsolete); err != nil || len(obsolete) == 0 {
+	if err := d.writeList(parts, detached, obsolete, grownShardCount); err != nil || len(obsolete) == 0 {
 		return err
 	}
 	for _, name := range obsolete {
@@ -140,7 +145,7 @@ func (d backupDirectory) replaceParts(partitionID string, sourcePaths, detachedN
 	if err := errors.Join(err, durable.SyncDirectory(d.fs, d.path)); err != nil {
 		return err
 	}
-	return d.writeList(parts, detached, nil)
+	return d.writeList(parts, detached, nil, grownShardCount)
 }
 
 // linkPart replaces a file of the same name, because that can be a corrupt copy which the replica has repaired since.
@@ -158,15 +163,15 @@ func (d backupDirectory) linkPart(sourcePath, name string) error {
 }
 
 // storeParts is replaceParts, and creates the directory if necessary. A new directory gets its name once it is complete.
-func (d backupDirectory) storeParts(partitionID string, sourcePaths, detachedNames []string) error {
+func (d backupDirectory) storeParts(partitionID string, sourcePaths, detachedNames []string, grownShardCount int) error {
 	if _, err := d.fs.Stat(d.path); !errors.Is(err, fs.ErrNotExist) {
-		return d.replaceParts(partitionID, sourcePaths, detachedNames)
+		return d.replaceParts(partitionID, sourcePaths, detachedNames, grownShardCount)
 	}
 	incomplete := backupDirectory{d.fs, d.path + incompleteSuffix}
 	if err := errors.Join(d.fs.RemoveAll(incomplete.path), durable.CreateDirectory(d.fs, incomplete.path)); err != nil {
 		return err
 	}
-	if err := incomplete.replaceParts("", sourcePaths, detachedNames); err != nil {
+	if err := incomplete.replaceParts("", sourcePaths, detachedNames, grownShardCount); err != nil {
 		return errors.Join(err, d.fs.RemoveAll(incomplete.path))
 	}
 	if err := d.fs.Rename(incomplete.path, d.path); err != nil {
@@ -185,7 +190,7 @@ func (d backupDirectory) removeParts(partitionID string) error {
 		return nil
 	}
 	if partitionID != "" {
-		return d.replaceParts(partitionID, nil, nil)
+		return d.replaceParts(partitionID, nil, nil, 0)
 	}
 	if err := errors.Join(d.fs.Rename(d.path, incompletePath), durable.SyncParent(d.fs, d.path)); err != nil {
 		return err

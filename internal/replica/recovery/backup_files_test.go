@@ -33,9 +33,9 @@ func TestInterruptedChangeLeavesWholeBackup(t *testing.T) {
 		before, after []int // Nil means no backup.
 		change        func(backupDirectory) error
 	}{
-		{"first", nil, []int{0, 1, 2}, func(d backupDirectory) error { return d.storeParts("", paths[:3], nil) }},
-		{"repeated", []int{0, 1, 3}, []int{1, 2, 3, 4}, func(d backupDirectory) error { return d.storeParts("", paths[1:], nil) }},
-		{"partition", []int{0, 1, 3}, []int{1, 2, 3}, func(d backupDirectory) error { return d.storeParts("1", paths[1:3], nil) }},
+		{"first", nil, []int{0, 1, 2}, func(d backupDirectory) error { return d.storeParts("", paths[:3], nil, 0) }},
+		{"repeated", []int{0, 1, 3}, []int{1, 2, 3, 4}, func(d backupDirectory) error { return d.storeParts("", paths[1:], nil, 0) }},
+		{"partition", []int{0, 1, 3}, []int{1, 2, 3}, func(d backupDirectory) error { return d.storeParts("1", paths[1:3], nil, 0) }},
 		{"removed partition", []int{0, 1, 3}, []int{3}, func(d backupDirectory) error { return d.removeParts("1") }},
 		{"removed", []int{0, 1, 3}, nil, func(d backupDirectory) error { return d.removeParts("") }},
 	} {
@@ -62,7 +62,7 @@ func TestInterruptedChangeLeavesWholeBackup(t *testing.T) {
 				require.NoError(t, durable.WriteFile(memory, path, nil))
 			}
 			if test.before != nil {
-				require.NoError(t, backupDirectory{memory, path}.storeParts("", selectItems(paths, test.before), nil))
+				require.NoError(t, backupDirectory{memory, path}.storeParts("", selectItems(paths, test.before), nil, 0))
 			}
 			remainingCount = allowedCount
 			err := test.change(backupDirectory{errorfs.Wrap(memory, errorfs.InjectorFunc(func(errorfs.Op) error {

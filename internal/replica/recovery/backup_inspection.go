@@ -29,6 +29,7 @@ func (g *Backups) InspectBackup(ctx context.Context, request BackupRequest) (ins
 			return err
 		}
 		inspection = replay.BackupInspection{HasBackup: true, HasList: list.FormatVersion != 0, Contents: map[string]replay.PartitionContent{}}
+		inspection.GrownShardCount = list.GrownShardCount
 		for _, name := range list.Parts {
 			file, _ := parseBackupFileName(name) // The load fails unless the file has the content that its name states.
 			inspection.RowCount += file.RowCount

@@ -120,11 +120,12 @@ func (g *Backups) loadBackup(ctx context.Context, request BackupRequest, directo
 		files = r.listFiles(false)
 	}
 	r.snapshot.Release()
+	r.isCommanded = true
 	hasRetriedInsert, err := r.excludeRetriedInserts(ctx, files)
 	if err != nil {
 		return err
 	}
-	if len(r.table.Deduplication.DroppedColumns) > 0 {
+	if len(r.table.Deduplication.DroppedColumns) > 0 || r.table.Growths != nil {
 		r.role, r.checkSelections = reservation.SalvageWrite, r.checkNotRetried
 	}
 	var refused *replay.Candidate
@@ -149,7 +150,7 @@ func (g *Backups) loadBackup(ctx context.Context, request BackupRequest, directo
 		return errcode.New(errcode.IncorrectData, "%s holds %s from before a forced restore, which the table has consumed with other batches, or which "+
 			"belong to a paused or moved stream; all other inserts were loaded", refused.Shares[0].File.Name, refused.Block.Stream)
 	case err == nil && len(hasRetriedInsert) > 0:
-		return errcode.New(errcode.IncorrectData, "%d files hold an insert that a client has sent again with the same insert_fallback_token after a DROP COLUMN; "+
+		return errcode.New(errcode.IncorrectData, "%d files hold an insert that a client has sent again with the same token, after ADD SHARDS or a DROP COLUMN; "+
 			"the table has that retry, and all other inserts were loaded. The node's log names each file", len(hasRetriedInsert))
 	case err == nil && withheldIDs != nil:
 		return errcode.New(errcode.BadArguments, "the backup also has rows that were detached at its FREEZE, and that the table lacks; all others were loaded. "+

@@ -155,6 +155,7 @@ func (p *salvagePass) listHeldInserts(ctx context.Context) (inserts []HeldInsert
 
 // markRetriedInserts corrects those of inserts whose retry is in another shard, or under other IDs. A replay leaves them out.
 func (p *salvagePass) markRetriedInserts(ctx context.Context, files []*replay.File, inserts []HeldInsert) error {
+	p.isCommanded = true
 	hasRetriedInsert, err := p.excludeRetriedInserts(ctx, files)
 	if err != nil || len(hasRetriedInsert) == 0 {
 		return err
@@ -193,6 +194,7 @@ func (p *salvagePass) replayHeldInserts(ctx context.Context, isSelected map[stri
 		files = append(files, file)
 	}
 	p.Logger.Warn("an operator replays held inserts", "count", len(isSelected), "files", len(files))
+	p.isCommanded = true
 	_, err = p.offerFiles(ctx, files, true)
 	return err
 }

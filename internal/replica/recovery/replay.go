@@ -35,6 +35,7 @@ type replayer struct {
 	skipsViews      bool                  // See ReplayWithoutViews.
 	handles         map[*replay.File]*part.File
 	role            reservation.Role
+	isCommanded     bool // An operator has asked for the pass.
 	// isWithheld, if not nil, can leave out an insert that the group lacks, or add to its SavedPartitions.
 	isWithheld func(replay.Batch, *shard.Selection) bool
 	// observeSaved, if not nil, gets each insert of a committed batch that has no conflict.

@@ -22,7 +22,7 @@ import (
 func (r *replayer) excludeRetriedInserts(ctx context.Context, files []*replay.File) (map[*replay.File]bool, error) {
 	g, table := r.group, r.table
 	hasExcludedInsert := map[*replay.File]bool{}
-	if files == nil || !table.Deduplication.HasChangedColumns() {
+	if files == nil || !table.Deduplication.HasChangedColumns() && table.Growths == nil {
 		return hasExcludedInsert, nil
 	}
 	insertsByLookup, isExcluded := map[retryLookup][]equalInsert{}, map[manifest.Block]bool{}
@@ -59,10 +59,17 @@ type retryLookup struct {
 	blockID          schema.BlockID
 	tokenID          schema.BlockID // See manifest.Block.
 	includesOwnShard bool           // The replay itself does not look up blockID.
+	// home, if not 0, replaces the other fields by a lookup of block in that shard. See listHomeLookups.
+	home  int
+	block manifest.Block
 }
 
 // listRetryLookups returns the lookups for block, which was saved at insertVersion.
 func (r *replayer) listRetryLookups(block manifest.Block, insertVersion uint64) []retryLookup {
+	return append(r.listColumnLookups(block, insertVersion), r.listHomeLookups(block)...)
+}
+
+func (r *replayer) listColumnLookups(block manifest.Block, insertVersion uint64) []retryLookup {
 	deduplication := &r.table.Deduplication
 	switch {
 	case insertVersion >= r.table.FenceVersion:
@@ -117,7 +124,17 @@ func (r *replayer) checkNotRetried(ctx context.Context, table *schema.Table, bat
 // findRetries returns those of the distinct lookups of which a shard has rows, of any age.
 func (g *groupClient) findRetries(ctx context.Context, table *schema.Table, lookups []retryLookup) (matches []retryLookup, err error) {
 	for shardNumber := 1; shardNumber <= table.ShardCount; shardNumber++ {
-		isSkipped := func(lookup retryLookup) bool { return shardNumber == g.ID.Shard && !lookup.includesOwnShard }
+		hasOtherHome := func(lookup retryLookup) bool { return lookup.home != shardNumber }
+		for chunk := range slices.Chunk(slices.DeleteFunc(slices.Clone(lookups), hasOtherHome), shard.MaxBlockCount) {
+			found, err := g.findInHome(ctx, table, chunk)
+			if err != nil {
+				return nil, fmt.Errorf("look for moved tokens in shard %d: %w", shardNumber, err)
+			}
+			matches = append(matches, found...)
+		}
+		isSkipped := func(lookup retryLookup) bool {
+			return lookup.home != 0 || shardNumber == g.ID.Shard && !lookup.includesOwnShard
+		}
 		for chunk := range slices.Chunk(slices.DeleteFunc(slices.Clone(lookups), isSkipped), shard.MaxBlockCount) {
 			found, err := g.findIDsInShard(ctx, table, shardNumber, chunk)
 			if err != nil {

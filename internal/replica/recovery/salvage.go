@@ -99,6 +99,7 @@ func (g *Salvager) runPass(ctx context.Context, run func(*salvagePass) error) er
 		p.replayer, p.history.CanKeyVary = g.createReplayer(), CanKeyVary(table, layout)
 		p.history.SetViews(g.Machine.Manifest())
 		p.history.MayBeArchive = table.MayBeArchive
+		p.history.Definition = table
 		p.history.HasDroppedVaryingDefault = len(table.Deduplication.EarlierColumns) > 0
 		p.history.MayHaveUnlinkedRetry = len(table.Deduplication.DroppedColumns) > 0 && g.FormatVersion.Get() < clusterformat.Version4
 		return true

@@ -26,6 +26,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/membership"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/peer"
@@ -77,6 +78,8 @@ type Config struct {
 	CheckProjection ddl.ProjectionChecker
 	CheckRollup     ddl.RollupChecker
 	Logger          *slog.Logger // Nil means slog.Default.
+	// ApplyNodeRecords, if not nil, updates Topology for ddl.State.Nodes. It is called before each copy takes effect.
+	ApplyNodeRecords func([]membership.Record)
 	// ManualRestore leaves the repair of a damaged witness to Restore.
 	ManualRestore bool
 }

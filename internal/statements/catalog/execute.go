@@ -25,13 +25,13 @@ const unavailableTimeout = 8 * time.Second
 // Execute runs a statement that ddl.Plan accepts. It returns when every group of the table has logged the statement, and two
 // nodes of each of its shards have installed it. If a statement that fails can have an effect, its error is a permanent Unfinished.
 func (c *Catalog) Execute(ctx context.Context, statement sql.Statement, sessionDatabase string) error {
-	request := ddl.Request{FormatVersion: c.config.FormatVersion, Statement: statement, Database: sessionDatabase, ShardCount: c.config.Topology.GetShardCount()}
+	request := ddl.Request{FormatVersion: c.config.FormatVersion, Statement: statement, Database: sessionDatabase, Topology: c.config.Topology}
 	request.DescribeQuery, request.CheckProjection, request.CheckRollup = c.config.DescribeQuery, c.config.CheckProjection, c.config.CheckRollup
 	var entry ddl.Entry
 	var planError error
 	checkClient := func() error { return cmp.Or(ctx.Err(), clientconn.Check(ctx)) }
 	isProposed, err := c.commit(ctx, checkClient, func(state *ddl.State, confirmed confirmation) (*ddl.Change, error) {
-		request.UUID = c.generateTableUUID(state)
+		request.UUID, request.ShardCount = c.generateTableUUID(state), c.config.Topology.GetShardCount()
 		entry, planError = ddl.Plan(state, request)
 		if entry.Change != nil && confirmed.Divergence != "" {
 			return nil, errors.New(confirmed.Divergence)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/growth"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
@@ -42,7 +44,11 @@ func (c *Catalog) waitForGroups(ctx context.Context, state *ddl.State, groups []
 			results <- result{group, c.retry(ctx, 200*time.Millisecond, func(ctx context.Context) error {
 				slots <- struct{}{}
 				defer func() { <-slots }()
-				return c.checkGroupVersion(ctx, group, state.FindTableByUUID(group.Table).Definition.Version)
+				table := state.FindTableByUUID(group.Table)
+				if err := c.checkGroupVersion(ctx, group, table.Definition.Version); err != nil || table.IsStarted(group.Shard) {
+					return err
+				}
+				return c.checkStartVersion(ctx, table.Definition, group.Shard)
 			})}
 		}()
 	}
@@ -78,6 +84,16 @@ func (c *Catalog) waitForGroups(ctx context.Context, state *ddl.State, groups []
 	recordBatch()
 	slices.Sort(pendingShards)
 	return slices.Compact(pendingShards), cause
+}
+
+// checkStartVersion fails until shardNumber may take inserts. See growth.GetStartVersion.
+func (c *Catalog) checkStartVersion(ctx context.Context, table *schema.Table, shardNumber int) error {
+	version := growth.GetStartVersion(table, shardNumber)
+	if version == 0 {
+		return nil
+	}
+	original := manifest.GroupID{Table: table.UUID, Shard: int(c.environment.generateID()%uint64(table.GetOriginalShardCount())) + 1}
+	return c.checkGroupVersion(ctx, original, version)
 }
 
 func (c *Catalog) checkGroupVersion(ctx context.Context, group manifest.GroupID, version uint64) error {

@@ -157,6 +157,9 @@ func (c *Catalog) getInstallError() error {
 // applyEffects persists local, and starts and removes groups to match it. A failure does not hold back the copy in
 // memory: on a full disk, DROP TABLE must still free space. followPeers repeats what failed.
 func (c *Catalog) applyEffects(local *localCopy) {
+	if c.config.ApplyNodeRecords != nil {
+		c.config.ApplyNodeRecords(local.state.Nodes)
+	}
 	errs := []error{c.config.Host.RaiseFormatVersion(local.state.FormatVersion)}
 	c.startMissedGroups(local.state)
 	persistError := c.files.extendLog(local.history)
@@ -193,7 +196,7 @@ func (c *Catalog) startMissedGroups(next *ddl.State) {
 		return
 	}
 	for _, table := range next.ListTables() {
-		if table.HasGroup(c.node.Shard) && table.IsStarted(c.node.Shard) && c.GetState().FindTableByUUID(table.Definition.UUID) == nil {
+		if table.HasGroup(c.node.Shard) && table.IsStarted(c.node.Shard) && !c.GetState().HasGroup(table.Definition.UUID, c.node.Shard) {
 			_ = c.startGroup(table) // applyEffects repeats a start that has failed, and reports its error.
 		}
 	}
@@ -210,16 +213,15 @@ type startedGroup struct {
 func (c *Catalog) startGroup(table *ddl.Table) error {
 	uuid, group := table.Definition.UUID, startedGroup{table: table}
 	if confirmed := c.firstConfirmed.Load(); confirmed != nil {
-		earlier := confirmed.FindTableByUUID(uuid)
-		group.isNew = earlier == nil || earlier.IsGroupNew(c.node.Shard)
+		group.isNew = !confirmed.HasGroup(uuid, c.node.Shard) || confirmed.FindTableByUUID(uuid).IsGroupNew(c.node.Shard)
 	}
 	if c.startedGroups[uuid] == group {
 		return nil
 	}
 	options := replica.StartOptions{Table: table.BuildGroupTable(c.node.Shard), IsNew: group.isNew}
 	if c.confirmedAtStart != nil {
-		earlier := c.confirmedAtStart.FindTableByUUID(uuid)
-		options.HasMissedCreation, options.HasMissedStart = earlier == nil, earlier != nil && earlier.IsGroupNew(c.node.Shard)
+		options.HasMissedCreation = !c.confirmedAtStart.HasGroup(uuid, c.node.Shard)
+		options.HasMissedStart = !options.HasMissedCreation && c.confirmedAtStart.FindTableByUUID(uuid).IsGroupNew(c.node.Shard)
 	}
 	if err := c.config.Host.StartGroup(uuid, options); err != nil {
 		return fmt.Errorf("start the group of table %s: %w", ddl.GetName(table.Definition), err)

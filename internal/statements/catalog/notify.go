@@ -102,7 +102,7 @@ func (c *Catalog) publish(ctx context.Context, head consensus.Head, shardCount i
 	cause = c.retry(ctx, time.Second, func(attemptContext context.Context) (cause error) {
 		errs := c.notifyNodes(attemptContext, head, waitForAll)
 		var shards []int
-		for index := range min(shardCount, c.config.Topology.GetShardCount()) {
+		for index := range min(shardCount, len(errs)/topology.ReplicaCount) {
 			shardErrors := errs[index*topology.ReplicaCount:][:topology.ReplicaCount]
 			if failures := slices.DeleteFunc(shardErrors, func(err error) bool { return err == nil }); len(failures) > 1 {
 				shards, cause = append(shards, index+1), failures[0]

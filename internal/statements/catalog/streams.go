@@ -25,7 +25,7 @@ func (c *Catalog) Confirm(ctx context.Context) error {
 func (c *Catalog) AlterStreams(ctx context.Context, table *schema.Table, commands []sql.AlterCommand, snapshots map[int]*stream.Snapshot) error {
 	var planError error
 	checkClient := func() error { return cmp.Or(ctx.Err(), clientconn.Check(ctx)) }
-	err := c.commitStreamChange(ctx, checkClient, func(state *ddl.State) *ddl.Change {
+	err := c.commitWithoutWaiting(ctx, checkClient, func(state *ddl.State) *ddl.Change {
 		if state.FindTableByUUID(table.UUID) == nil { // Another table can have its name, and snapshots are not of that one.
 			planError = errcode.New(errcode.UnknownTable, "table %s has been dropped", ddl.GetName(table))
 			return nil
@@ -44,10 +44,11 @@ func (c *Catalog) BindStreams(ctx context.Context, tableUUID string, snapshots m
 	if plan(c.GetState()) == nil {
 		return nil
 	}
-	return c.commitStreamChange(ctx, nil, plan)
+	return c.commitWithoutWaiting(ctx, nil, plan)
 }
 
-func (c *Catalog) commitStreamChange(ctx context.Context, checkClient func() error, plan func(*ddl.State) *ddl.Change) error {
+// commitWithoutWaiting commits the change that plan returns, if any, and waits for no group to log it.
+func (c *Catalog) commitWithoutWaiting(ctx context.Context, checkClient func() error, plan func(*ddl.State) *ddl.Change) error {
 	isProposed, err := c.commit(ctx, checkClient, func(state *ddl.State, confirmed confirmation) (*ddl.Change, error) {
 		if confirmed.Divergence != "" {
 			return nil, errcode.New(errcode.TableIsReadOnly, "%s", confirmed.Divergence)

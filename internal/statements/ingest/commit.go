@@ -8,6 +8,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/growth"
 	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/stream"
 	"lodestone.example/lodestone.git/internal/replica/shard"
@@ -127,6 +128,13 @@ func (i *Insert) followDefinition(ctx context.Context, attempt func() outcome) o
 }
 
 func (i *Insert) writeRows(ctx context.Context, target insertid.Request) outcome {
+	if target.FormerShards != nil {
+		return i.writeMovedToken(ctx, target)
+	}
+	return i.writeToShard(ctx, target)
+}
+
+func (i *Insert) writeToShard(ctx context.Context, target insertid.Request) outcome {
 	request := i.makeCommitRequest(ctx, target)
 	if err := i.admission.assignShard(i.getShareKey(request.Shard)); err != nil {
 		return i.settleRefusal(request, outcome{err: err})
@@ -138,16 +146,23 @@ func (i *Insert) writeRows(ctx context.Context, target insertid.Request) outcome
 	return i.settleRefusal(request, i.service.commitBuffered(request))
 }
 
-func (i *Insert) selectShard(target insertid.Identity) int {
-	if offsets := target.Stream; !offsets.IsZero() {
-		return stream.FindShard(i.table, offsets.Name, offsets.From)
+func (i *Insert) selectShard(target insertid.Identity) int { return i.findHomes(target).Present }
+
+func (i *Insert) findHomes(target insertid.Identity) growth.Homes {
+	switch chosenShard := cmp.Or(i.options.ShardID, target.ChosenShard); {
+	case !target.Stream.IsZero():
+		return growth.Homes{Present: stream.FindShard(i.table, target.Stream.Name, target.Stream.From)}
+	case chosenShard == 0 && target.IsToken:
+		return growth.FindHomes(i.table, target.RoutingID)
+	default:
+		return growth.Homes{Present: cmp.Or(chosenShard, identity.SelectShard(target.RoutingID, i.table.GetOriginalShardCount()))}
 	}
-	return cmp.Or(i.options.ShardID, target.ChosenShard, identity.SelectShard(target.RoutingID, i.table.ShardCount))
 }
 
 func (i *Insert) makeRequest(target insertid.Identity) insertid.Request {
+	homes := i.findHomes(target)
 	return insertid.Request{
-		Identity: target, Table: i.table, Shard: i.selectShard(target),
+		Identity: target, Table: i.table, Shard: homes.Present, FormerShards: homes.Former,
 		PartitionIDs:   column.MapSlice(i.partitions, func(partition *partitionRows) string { return partition.id }),
 		AssignmentHash: i.assignment.ComputeHash(&i.input, len(i.partitions)),
 	}

@@ -30,9 +30,11 @@ func (i *Insert) selectDigestSeed() uint64 {
 		return derivedSeed
 	}
 	blockID := identity.MakeTokenID(token)
-	request := i.makeRequest(insertid.Identity{RoutingID: blockID})
-	if seed, hasRecord := i.service.config.Shards.FindDigestSeed(i.ctx, request.GetGroup(), blockID); hasRecord {
-		return seed
+	request := i.makeRequest(insertid.Identity{RoutingID: blockID, IsToken: true})
+	for _, request.Shard = range append(request.FormerShards, request.Shard) {
+		if seed, hasRecord := i.service.config.Shards.FindDigestSeed(i.ctx, request.GetGroup(), blockID); hasRecord {
+			return seed
+		}
 	}
 	return derivedSeed
 }

@@ -35,7 +35,7 @@ type Origin struct {
 func (i *Insert) getKnownShard() int {
 	switch i.input.Kind {
 	case identity.Token:
-		return i.selectShard(insertid.Identity{RoutingID: identity.MakeTokenID(i.input.GetToken())})
+		return i.selectShard(insertid.Identity{RoutingID: identity.MakeTokenID(i.input.GetToken()), IsToken: true})
 	case identity.Stream:
 		return i.selectShard(insertid.Identity{Stream: i.options.Stream})
 	}

@@ -10,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/growth"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/statements/ingest/contentid"
@@ -132,13 +133,16 @@ func (r *commitRequest) acceptSelection(selection shard.Selection) error {
 		return errWindowPassed
 	case r.isForwarded && selection.Generation > 0:
 		return errForwardAfterWindow
-	case len(selection.SavedPartitions) == 0 && r.HasOutdatedLookups(selection.SalvageLookupTicket):
+	case len(selection.SavedPartitions) == 0 && r.HasOutdatedLookups(selection.SalvageLookupTicket), r.IsInFormerHome && !growth.HasBegun(selection):
 		return contentid.ErrLookupsOutdated
 	case slices.ContainsFunc(r.partitions, func(partition *partitionRows) bool { return r.Table.Seal.Contains(partition.id) }):
 		return errcode.New(errcode.TableIsReadOnly, "a partition of the insert is being dropped or detached; retry the insert")
 	}
 	if err := r.checkRepeat(selection); err != nil {
 		return err
+	}
+	if r.IsInFormerHome && !growth.MayWriteInFormerHome(selection) {
+		return errExpiredInFormerHome
 	}
 	r.Generation, r.Keys.OriginID = selection.Generation, selection.OriginID
 	return clientconn.Check(r.ctx)

@@ -110,7 +110,8 @@ type Config struct {
 	// FindTable returns this node's current definition of a table, or nil. It must not block.
 	FindTable func(uuid string) *schema.Table
 	// ReadShardSize is shard.Client.ReadSize. Only a node with a Shard needs it.
-	ReadShardSize func(context.Context, manifest.GroupID) (sizeBytes uint64, err error)
+	LookUpFormerHomes func(context.Context, *schema.Table, shard.Block, []int) (int, shard.Outcome)
+	ReadShardSize     func(context.Context, manifest.GroupID) (sizeBytes uint64, err error)
 	// Catalog, if not nil, is this node's catalog.
 	Catalog contentid.Catalog
 	// MayHaveOlderInserts says that this node has not run 76083bc, so that the cluster can have come directly from an earlier release.
@@ -132,12 +133,13 @@ type Service struct {
 	spillBytes         int64 // The most that one insert keeps in memory.
 	scheduler          *scheduler.Scheduler
 	// The inserts that other nodes have relayed are flows of their own.
-	flows, relayedFlows flowTable
-	maxLiveVolumeBytes  int64
-	contents            *contentid.Service
-	lateForwardTimeout  time.Duration // defaultLateForwardTimeout, except in tests.
-	shardSelectors      sync.Map      // Table UUID to *shardSelector.
-	mixedSeedTables     sync.Map      // The UUIDs of the tables in which an insert has got shard.ErrOtherSeed.
+	flows, relayedFlows  flowTable
+	maxLiveVolumeBytes   int64
+	contents             *contentid.Service
+	lateForwardTimeout   time.Duration // defaultLateForwardTimeout, except in tests.
+	salvageLookupTickets sync.Map      // manifest.GroupID to the last manifest.Ticket that a lookup of a moved token has seen.
+	shardSelectors       sync.Map      // Table UUID to *shardSelector.
+	mixedSeedTables      sync.Map      // The UUIDs of the tables in which an insert has got shard.ErrOtherSeed.
 }
 
 // New returns a service. It starts no goroutine.

@@ -306,7 +306,7 @@ func TestShardRefusesQueryPlannedBeforeFence(t *testing.T) {
 	}
 	for _, text := range []string{"SELECT count() FROM items", "SELECT * FROM items"} {
 		_, _, err := c.nodes["s1r1"].runFormatted(text, "TSV")
-		checkError(t, err, errcode.MetadataMismatch, "its columns or names changed")
+		checkError(t, err, errcode.MetadataMismatch, "its columns, names or shards changed")
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/growth"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
@@ -227,8 +228,11 @@ func (r *fragmentRun) openScan(environment *operator.Environment, snapshot *part
 	fenceVersion := max(snapshot.Table.FenceVersion, snapshot.Table.ReadFenceVersion)
 	if planned := r.fragment.Source.Table; planned.Version < fenceVersion {
 		return operator.Stream{}, nil, errcode.New(errcode.MetadataMismatch,
-			"the query was planned at version %d of table %s, and its columns or names changed at version %d; retry the query",
+			"the query was planned at version %d of table %s, and its columns, names or shards changed at version %d; retry the query",
 			planned.Version, planned.Name, fenceVersion)
+	}
+	if err := growth.CheckRead(r.fragment.Source.Table.LastDropVersion, snapshot.Table); err != nil {
+		return operator.Stream{}, nil, err
 	}
 	request := scan.Request{Snapshot: snapshot, Columns: r.fragment.Source.Columns, Counters: &r.counters, Scheduler: r.executor.scheduler}
 	request.IsStreamed = !slices.ContainsFunc(r.fragment.Steps, func(step plan.Step) bool { return step.Aggregate != nil || step.Sort != nil })

@@ -108,7 +108,7 @@ func (s *Service) balanceTable(ctx context.Context, table *schema.Table, earlier
 	for shard, snapshot := range s.readTargets(ctx, table, slices.Collect(maps.Keys(earlier.others))) {
 		targets[shard] = stream.MeasureLoad(streams, shard, earlier.others[shard], snapshot, interval)
 	}
-	s.moveStreams(ctx, table, stream.PlanMoves(load, targets))
+	s.moveStreams(ctx, table, "a shard that lags", stream.PlanMoves(load, targets))
 	return later
 }
 
@@ -131,7 +131,7 @@ func (s *Service) readTargets(ctx context.Context, table *schema.Table, shards [
 	return snapshots
 }
 
-func (s *Service) moveStreams(ctx context.Context, table *schema.Table, moves []stream.Move) {
+func (s *Service) moveStreams(ctx context.Context, table *schema.Table, source string, moves []stream.Move) {
 	if current, err := s.findTable(table); moves == nil || err != nil || current.Streams.LastMoveVersion != table.Streams.LastMoveVersion {
 		return
 	}
@@ -140,8 +140,8 @@ func (s *Service) moveStreams(ctx context.Context, table *schema.Table, moves []
 		commands[index] = sql.AlterCommand{Kind: sql.MoveStream, Stream: move.Name, Target: uint64(move.Shard)}
 	}
 	if err := s.Alter(ctx, ddl.GetName(table), commands); err != nil {
-		s.Logger.Warn("streams have not left a shard that lags", "table", table.GetQualifiedName(), "moves", moves, "error", err)
+		s.Logger.Warn("streams have not left "+source, "table", table.GetQualifiedName(), "moves", moves, "error", err)
 		return
 	}
-	s.Logger.Info("streams have left a shard that lags", "table", table.GetQualifiedName(), "moves", moves)
+	s.Logger.Info("streams have left "+source, "table", table.GetQualifiedName(), "moves", moves)
 }

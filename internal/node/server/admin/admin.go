@@ -57,8 +57,6 @@ type Config struct {
 	Catalog       *catalog.Catalog
 	Host          *replica.Host
 	Shards        *shard.Client
-	// GetCurrentTopology returns Topology with the addresses of the last reload.
-	GetCurrentTopology func() *topology.Topology
 	// CheckCoordinators reports on the coordination service, within a few seconds.
 	CheckCoordinators func(context.Context) []coordinator.MemberStatus
 	ListKafkaStatuses func() []kafka.Status
@@ -97,6 +95,7 @@ func New(config Config) *Handler {
 	}
 	h.addRoute("POST "+RestorePath, auth.Admin, h.serveRestore)
 	h.addRoute("POST "+SalvagePath, auth.Admin, h.serveSalvage)
+	h.addRoute("POST "+MembersPath, auth.Admin, h.serveMembers)
 	h.addRoute("POST "+FinalizePath, auth.Admin, h.serveFinalize)
 	h.addRoute("GET /debug/pprof/", auth.Admin, pprof.Index)
 	h.addRoute("GET /debug/pprof/profile", auth.Admin, pprof.Profile)

@@ -37,7 +37,7 @@ type nodeReport struct {
 	Version        string
 	StartTime      time.Time
 	IsDraining     bool
-	ShardCount     int // In its cluster file.
+	ShardCount     int // That it knows.
 	DiskFreeBytes  uint64
 	DiskTotalBytes uint64
 	Groups         []shard.GroupStatus
@@ -184,7 +184,7 @@ func (h *Handler) collectStatus(ctx context.Context) *ClusterStatus {
 }
 
 func (h *Handler) observeCluster(ctx context.Context) observation {
-	observed := observation{topology: h.config.GetCurrentTopology(), restoreMode: h.config.RestoreMode}
+	observed := observation{topology: h.config.Topology.Clone(), restoreMode: h.config.RestoreMode}
 	var group errgroup.Group
 	group.Go(func() error {
 		observed.coordinators = h.config.CheckCoordinators(ctx)
@@ -193,7 +193,7 @@ func (h *Handler) observeCluster(ctx context.Context) observation {
 	observed.tables, observed.reports = observeTables(h.listTables,
 		func() { observed.catalog = h.config.Catalog.CheckHealth(ctx) },
 		func() map[string]*nodeReport {
-			return collectReports(ctx, h.config.PeerClient, h.config.Topology, h.config.NodeName)
+			return collectReports(ctx, h.config.PeerClient, observed.topology, h.config.NodeName)
 		})
 	_ = group.Wait() // A failure is part of the status.
 	return observed

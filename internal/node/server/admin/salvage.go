@@ -156,8 +156,9 @@ func (g heldGroup) appendInserts(target []SalvageInsert, inserts []recovery.Held
 
 // findHeldGroups also describes the nodes that do not answer. A selectedShard of 0 means every shard.
 func (h *Handler) findHeldGroups(ctx context.Context, tables []*schema.Table, selectedShard int) (groups []heldGroup, problems []string) {
-	reports, hasHeldFiles := collectReports(ctx, h.config.PeerClient, h.config.Topology, h.config.NodeName), map[manifest.GroupID]bool{}
-	for _, node := range h.config.Topology.ListNodes() {
+	cluster := h.config.Topology.Clone()
+	reports, hasHeldFiles := collectReports(ctx, h.config.PeerClient, cluster, h.config.NodeName), map[manifest.GroupID]bool{}
+	for _, node := range cluster.ListNodes() {
 		if selectedShard != 0 && node.Shard != selectedShard {
 			continue
 		}

@@ -64,8 +64,9 @@ func (h *Handler) serveFinalize(w http.ResponseWriter, r *http.Request) {
 // finalizeUpgrade changes nothing until every node has shown that it runs this release. It then excludes the previous release
 // from every data directory, and only then commits the version, so no node of that release can meet a new field.
 func (h *Handler) finalizeUpgrade(ctx context.Context, request FinalizeRequest) (*FinalizeResponse, error) {
-	reports := collectReports(ctx, h.config.PeerClient, h.config.Topology, h.config.NodeName)
-	nodes, err := listFinalizedNodes(h.config.Topology, reports, request.AssumeLost)
+	cluster := h.config.Topology.Clone()
+	reports := collectReports(ctx, h.config.PeerClient, cluster, h.config.NodeName)
+	nodes, err := listFinalizedNodes(cluster, reports, request.AssumeLost)
 	if err != nil {
 		return nil, err
 	}

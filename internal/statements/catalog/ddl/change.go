@@ -10,7 +10,9 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/growth"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/membership"
 	"lodestone.example/lodestone.git/internal/sql"
 )
 
@@ -40,6 +42,8 @@ type Change struct {
 	DetachedRows  *GroupDetachedRows                       `json:"detached_rows,omitempty"`
 	Streams       *StreamChange                            `json:"streams,omitempty"`
 	Archive       *ArchiveStep                             `json:"archive,omitempty"`
+	// Nodes is appended to State.Nodes.
+	Nodes []membership.Record `json:"nodes,omitempty"`
 	// ExpiredRows and ReloadedRows have no effect. Only release 76083bc writes them.
 	ExpiredRows  json.RawMessage `json:"expired_rows,omitempty"`
 	ReloadedRows json.RawMessage `json:"reloaded_rows,omitempty"`
@@ -123,6 +127,7 @@ func (s *State) Apply(changes ...*Change) *State {
 	next := &State{
 		Version: s.Version + uint64(len(changes)), databases: maps.Clone(s.databases), tables: maps.Clone(s.tables),
 		tablesByUUID: maps.Clone(s.tablesByUUID), tombstones: s.tombstones, lastDrop: s.lastDrop, FormatVersion: s.FormatVersion, DigestKey: s.DigestKey,
+		Nodes: s.Nodes, UsedShardCount: s.UsedShardCount,
 	}
 	for _, change := range changes {
 		next.applyChange(change)
@@ -132,6 +137,7 @@ func (s *State) Apply(changes ...*Change) *State {
 
 func (s *State) applyChange(change *Change) {
 	s.FormatVersion, s.DigestKey = max(s.FormatVersion, change.FormatVersion), cmp.Or(s.DigestKey, change.DigestKey)
+	s.Nodes = append(slices.Clip(s.Nodes), change.Nodes...)
 	for _, database := range change.Databases {
 		s.databases[database.Name] = database
 	}
@@ -140,6 +146,7 @@ func (s *State) applyChange(change *Change) {
 	}
 	for _, table := range change.Tables {
 		updated := *table.clone()
+		s.UsedShardCount = max(s.UsedShardCount, table.Definition.ShardCount)
 		if previous := s.tablesByUUID[table.Definition.UUID]; previous != nil {
 			updated.Operations, updated.PossiblyStartedShards = previous.Operations, previous.PossiblyStartedShards
 			updated.DetachedRows, updated.Definition.Streams = previous.DetachedRows, previous.Definition.Streams
@@ -167,6 +174,7 @@ func (s *State) applyChange(change *Change) {
 	for uuid, operations := range change.Operations {
 		s.updateTable(uuid, func(table *Table) {
 			table.Operations = append(table.Operations, operations...)
+			growth.RecordOperations(table.Definition, operations)
 			table.Definition.Version = max(table.Definition.Version, operations[len(operations)-1].Version)
 		})
 	}

@@ -9,6 +9,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/stream"
 	"lodestone.example/lodestone.git/internal/sql"
@@ -21,9 +22,10 @@ const maximumSummaryLength = 1000
 // Request is a statement and the inputs that planning it needs.
 type Request struct {
 	Statement       sql.Statement
-	Database        string // Of the session.
-	UUID            string // Random. It identifies the table that the statement creates.
-	ShardCount      int    // Of the cluster.
+	Database        string             // Of the session.
+	UUID            string             // Random. It identifies the table that the statement creates.
+	ShardCount      int                // Of the cluster.
+	Topology        *topology.Topology // It has at least ShardCount shards. With nil, the change records no nodes.
 	FormatVersion   clusterformat.Source
 	CheckProjection ProjectionChecker
 	CheckRollup     RollupChecker
@@ -107,6 +109,7 @@ func Plan(state *State, request Request) (Entry, error) {
 		return p.entry, nil
 	}
 	p.removeDroppedRollups()
+	p.recordUsedShards()
 	if err := cmp.Or(p.checkRemovalScope(), p.requireArchives()); err != nil {
 		return Entry{}, err
 	}
@@ -361,6 +364,9 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 	stored, err := p.state.Resolve(name)
 	if err := cmp.Or(p.refuseViewChange("ALTER", name), err); err != nil {
 		return err
+	}
+	if sql.HasAddShards(statement.Commands) {
+		return p.addShards(stored, statement.Commands)
 	}
 	table := p.editTable(stored.UUID)
 	if statement.Commands[0].Kind.IsForStreams() {

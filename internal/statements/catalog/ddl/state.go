@@ -14,6 +14,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/membership"
 	"lodestone.example/lodestone.git/internal/sql"
 )
 
@@ -104,6 +105,9 @@ type State struct {
 	FormatVersion clusterformat.Version
 	// DigestKey is a random secret for schema.MakeKeyedDigest. It is empty before the first finalization.
 	DigestKey string
+	// Nodes lists the added and the replaced nodes, in order. UsedShardCount is the greatest shard count that a table has had.
+	Nodes          []membership.Record
+	UsedShardCount int
 
 	databases    map[string]*Database
 	tables       map[sql.TableName]*Table
@@ -141,6 +145,11 @@ func (s *State) FindTable(name sql.TableName) *Table { return s.tables[name] }
 
 // FindTableByUUID returns the table with the given UUID, or nil.
 func (s *State) FindTableByUUID(uuid string) *Table { return s.tablesByUUID[uuid] }
+
+// HasGroup reports whether the table with the given UUID exists, and stores rows in shard.
+func (s *State) HasGroup(uuid string, shard int) bool {
+	return s.tablesByUUID[uuid] != nil && s.tablesByUUID[uuid].HasGroup(shard)
+}
 
 // ListTables returns the tables of all kinds, ordered by database and name.
 func (s *State) ListTables() []*Table {

@@ -23,7 +23,7 @@ func (p *planner) defineStoredSourceView(view *schema.Table, statement *sql.Crea
 	case source.IsRollupTarget() || target.IsRollupSource():
 		return errcode.New(errcode.NotImplemented, "a chain of materialized views from stored tables is not supported; let each read the first table")
 	case source.ShardCount != target.ShardCount:
-		return errcode.New(errcode.NotImplemented, "the source of the view has %d shards and its target %d; they must be equal", source.ShardCount, target.ShardCount)
+		return errcode.New(errcode.NotImplemented, "the source of the view has %d shards and its target %d; they must be equal, so run ALTER TABLE ... ADD SHARDS for the smaller", source.ShardCount, target.ShardCount)
 	case statement.Populate && statement.To != nil:
 		return errcode.New(errcode.SyntaxError, "a view with TO cannot have POPULATE; use INSERT ... SELECT for the earlier rows")
 	}

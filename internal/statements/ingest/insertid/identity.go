@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/growth"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/reservation"
 	"lodestone.example/lodestone.git/internal/replica/shard"
@@ -24,6 +25,7 @@ type Identity struct {
 	AliasID     schema.BlockID  // Zero, or see manifest.BlockIdentity.HasAlias.
 	Window      manifest.Window // Zero for a permanent identity.
 	RoutingID   schema.BlockID  // Selects the shard.
+	IsToken     bool            // RoutingID is that of a token, whose home can be an added shard.
 	ChosenShard int             // If not 0, it replaces RoutingID.
 	Keys        schema.InsertKeys
 	TokenID     schema.BlockID // See manifest.Block.
@@ -51,6 +53,9 @@ type Request struct {
 	Table        *schema.Table
 	Shard        int
 	PartitionIDs []string
+	// FormerShards is growth.Homes.Former if Shard is the present home of a token. IsInFormerHome says that Shard is one of those.
+	FormerShards   []int
+	IsInFormerHome bool
 	// Generation is the one under which an attempt has written the rows.
 	Generation     uint32
 	StatementID    schema.BlockID // See manifest.Block.
@@ -91,12 +96,21 @@ var (
 
 // LookUp writes nothing. Its outcome is a duplicate, a refusal, or ErrAbsent or ErrPartial with the shard's selection.
 func (r *Request) LookUp(ctx context.Context, shards Shards) (result shard.Outcome, selection *shard.Selection) {
-	request := shard.InsertRequest{Table: r.Table, Shard: r.Shard, Blocks: []shard.Block{r.GetBlock()}}
+	for _, shardNumber := range r.FormerShards {
+		if result, selection = r.lookUpInShard(ctx, shards, shardNumber); !errors.Is(result.Err, ErrAbsent) {
+			return result, selection
+		}
+	}
+	return r.lookUpInShard(ctx, shards, r.Shard)
+}
+
+func (r *Request) lookUpInShard(ctx context.Context, shards Shards, shardNumber int) (result shard.Outcome, selection *shard.Selection) {
+	request := shard.InsertRequest{Table: r.Table, Shard: shardNumber, Blocks: []shard.Block{r.GetBlock()}}
 	if r.SalvageLookupTicket != nil {
 		request.Role = reservation.RetryLookup
 	}
 	request.Build = func(_ context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
-		if selection = &selections[0]; len(selection.SavedPartitions)+len(selection.ExpiredPartitions)+len(selection.CountedPartitions) > 0 {
+		if selection = &selections[0]; growth.HasBegun(*selection) {
 			return nil, nil, ErrPartial
 		}
 		return nil, nil, ErrAbsent

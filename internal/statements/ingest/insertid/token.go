@@ -24,11 +24,11 @@ func (h *Hasher) MakeTokenIdentity() Identity {
 		keys.RequestID = schema.BlockID(inputHash.JoinInputHash(valueHash))
 	}
 	blockID := identity.MakeTokenID(token)
-	return Identity{BlockID: blockID, RoutingID: blockID, ContentHash: valueHash.JoinInputHash(inputHash), Keys: keys, IsPositional: input.CanMisalignRetry()}
+	return Identity{BlockID: blockID, RoutingID: blockID, IsToken: true, ContentHash: valueHash.JoinInputHash(inputHash), Keys: keys, IsPositional: input.CanMisalignRetry()}
 }
 
 // MakeInputIdentity returns the identity that finds an attempt with the same token by its input alone.
 func (s *Input) MakeInputIdentity() Identity {
 	blockID := identity.MakeTokenID(s.GetToken())
-	return Identity{BlockID: blockID, RoutingID: blockID, ContentHash: schema.ContentHash{}.JoinInputHash(s.ComputeHash()), Keys: s.ComputeInputKeys(s.GetToken())}
+	return Identity{BlockID: blockID, RoutingID: blockID, IsToken: true, ContentHash: schema.ContentHash{}.JoinInputHash(s.ComputeHash()), Keys: s.ComputeInputKeys(s.GetToken())}
 }

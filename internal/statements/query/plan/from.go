@@ -143,7 +143,7 @@ func (b *binder) analyzeTable(table *scopeTable, scope Scope) (*Pipeline, []scop
 	if !b.options.ReadsInsertedRows {
 		table.stored = stored
 	}
-	planned := &Table{UUID: stored.UUID, Name: table.name, Version: stored.Version, ShardCount: stored.ShardCount, definition: stored}
+	planned := newTable(table.name, stored)
 	return b.newSource(Source{Table: planned, Scope: scope}, table, stored.Columns)
 }
 

@@ -84,8 +84,14 @@ type Table struct {
 	Name       sql.TableName
 	Version    uint64
 	ShardCount int
+	// LastDropVersion is that of schema.Table.
+	LastDropVersion uint64 `cbor:",omitempty"`
 
 	definition *schema.Table
+}
+
+func newTable(name sql.TableName, stored *schema.Table) *Table {
+	return &Table{UUID: stored.UUID, Name: name, Version: stored.Version, ShardCount: stored.ShardCount, LastDropVersion: stored.LastDropVersion, definition: stored}
 }
 
 // Numbers is the sequence Start, Start+1, ... It has at most one column.

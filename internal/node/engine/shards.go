@@ -1,0 +1,60 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+)
+
+// shardCheckTimeout bounds the wait of ADD SHARDS for a shard that does not answer.
+const shardCheckTimeout = 10 * time.Second
+
+// addShards runs ALTER TABLE ... ADD SHARDS.
+func (x *execution) addShards(ctx context.Context, statement *sql.AlterTable) error {
+	if err := x.config.Catalog.Confirm(ctx); err != nil {
+		return err
+	}
+	table, err := x.resolve(ctx, statement.Table)
+	if err != nil {
+		return err
+	}
+	shardCount, err := ddl.GetAddedShardCount(table, statement.Commands, x.config.Topology.GetShardCount())
+	if err != nil {
+		return err
+	}
+	if shardCount > table.ShardCount {
+		if err := x.checkShardsAnswer(ctx, table, shardCount); err != nil {
+			return errcode.New(errcode.TableIsReadOnly, "the statement was not executed: %v", err)
+		}
+	}
+	checked := *statement
+	checked.Commands = []sql.AlterCommand{{Kind: sql.AddShards, Target: uint64(shardCount)}}
+	if err := x.changeCatalog(ctx, &checked); err != nil || shardCount == table.ShardCount {
+		return err
+	}
+	for _, linked := range x.config.Catalog.GetState().ListLinkedTables(table) {
+		x.config.Streams.SpreadAll(ctx, linked)
+	}
+	return nil
+}
+
+// checkShardsAnswer keeps a table from depending on a shard that is down. Each query would fail until it returns, and shards cannot be removed.
+func (e *Engine) checkShardsAnswer(ctx context.Context, table *schema.Table, shardCount int) error {
+	ctx, cancel := context.WithTimeout(ctx, shardCheckTimeout)
+	defer cancel()
+	if err := e.config.Catalog.WaitForShards(ctx, shardCount); err != nil {
+		return err
+	}
+	return runForEach(listGroups(table), tableShard.String, func(group tableShard) error {
+		if _, err := e.config.Shards.ReadVersion(ctx, manifest.GroupID{Table: table.UUID, Shard: group.shard}); err != nil {
+			return fmt.Errorf("it cannot log DDL: %w", err)
+		}
+		return nil
+	})
+}

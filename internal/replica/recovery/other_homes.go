@@ -1,0 +1,54 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/growth"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/reservation"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+)
+
+// listHomeLookups returns the lookups of block in the other homes of its token. Only the command of an operator makes them,
+// because salvage holds an insert whose token has moved.
+func (r *replayer) listHomeLookups(block manifest.Block) (lookups []retryLookup) {
+	if !r.isCommanded {
+		return nil
+	}
+	for _, home := range growth.ListOtherHomes(r.table, r.group.ID.Shard, block) {
+		lookups = append(lookups, retryLookup{home: home, block: block})
+	}
+	return lookups
+}
+
+// findInHome returns those of lookups whose insert their home has, wholly or partly. It commits an entry without rows, so that a deposed leader
+// cannot answer. Other values under a token are no match, because inserts that name their shards can share one.
+func (g *groupClient) findInHome(ctx context.Context, table *schema.Table, lookups []retryLookup) (matches []retryLookup, err error) {
+	ctx, cancel := context.WithTimeout(ctx, equalRowsTimeout)
+	defer cancel()
+	blocks, isPartial := make([]shard.Block, len(lookups)), make([]bool, len(lookups))
+	for index, lookup := range lookups {
+		blocks[index] = lookup.block
+	}
+	outcomes := g.Shards.Insert(ctx, shard.InsertRequest{
+		Table: table, Shard: lookups[0].home, Role: reservation.SalvageLookup, Blocks: blocks,
+		Build: func(_ context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
+			for _, selection := range selections {
+				isPartial[selection.Block] = len(selection.SavedPartitions) > 0
+			}
+			return nil, nil, nil
+		},
+	})
+	for index, outcome := range outcomes {
+		hasRows := slices.ContainsFunc([]error{shard.ErrDetached, shard.ErrMovedPartitions, shard.ErrOtherSeed}, func(verdict error) bool { return errors.Is(outcome.Err, verdict) })
+		if hasRows || outcome.Duplicate || isPartial[index] {
+			matches = append(matches, lookups[index])
+		} else if outcome.Err != nil && !errors.Is(outcome.Err, shard.ErrTokenConflict) {
+			return nil, outcome.Err
+		}
+	}
+	return matches, nil
+}

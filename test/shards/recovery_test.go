@@ -1,0 +1,87 @@
+package shards
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+// The old nodes never get the new cluster file, and one of them is down during the whole change.
+func TestAddedShardSurvivesRollbackWipeAndColdStart(t *testing.T) {
+	f := startFixture(t, localcluster.Options{Coordinators: 3, HasZones: true, Secure: true})
+	f.keepClusterFile()
+	f.insertRange("events", 0, 20, 0)
+	f.waitUntilHealthy()
+	snapshotPath := filepath.Join(t.TempDir(), "snapshot")
+	require.NoError(t, f.SaveSnapshot(t.Context(), snapshotPath))
+	killNodes(f.Nodes[2])
+
+	f.waitForCommand("add-nodes --nodes 127.0.0.1@a,127.0.0.1@a,127.0.0.1@b", 1, "zone a has 2 of 3 nodes")
+	f.waitForCommand("add-nodes --nodes 127.0.0.1,127.0.0.1,127.0.0.1", 1, "zone: is required")
+	command := fmt.Sprint("add-nodes --nodes 127.0.0.1@a,127.0.0.1@b,127.0.0.1@c --base-port ", f.reservePorts(9))
+	f.waitForCommand(command, 0, "--name s2r3")
+	f.waitForCommand(command, 1, "has shard 2, which has not joined")
+	f.WaitForAddedNodes(t)
+	f.query("ALTER TABLE events ADD SHARDS")
+	f.insertRange("events", 0, 40, 20)
+
+	f.startNodes(f.Nodes[2])
+	f.node = f.Nodes[2]
+	f.insertRange("events", 0, 60, 40)
+	f.waitUntilHealthy()
+	require.NoError(t, f.RestoreSnapshot(t.Context(), snapshotPath))
+	f.insertRange("events", 0, 80, 60)
+	f.waitUntilHealthy()
+	f.wipeRegistry()
+	f.insertRange("events", 0, 100, 80)
+	f.waitUntilHealthy()
+	require.NoError(t, f.KillAllAndEraseCoordinators())
+	require.NoError(t, f.StartAll(t.Context()))
+	f.insertRange("events", 0, 120, 100)
+	f.requireInserts("events", 120)
+	f.query("ALTER TABLE events ADD COLUMN added UInt8")
+	f.waitUntilHealthy()
+}
+
+func TestTableDoesNotGrowIntoDeadShard(t *testing.T) {
+	t.Parallel() // It mostly waits for a timeout.
+	f := startFixture(t, localcluster.Options{Shards: 3})
+	f.GrowTo(t, 4)
+	killNodes(f.listReplicas(4)[1:]...)
+	f.requireError(client.Request{Query: "ALTER TABLE events ADD SHARDS"}, "fewer than two nodes answer in shard 4")
+	f.requireResult("SELECT shard_count FROM system.tables WHERE name = 'events'", "3")
+}
+
+// A fork loses two inserts whose tokens then move. The client repeats one of them, and the disk that has both returns.
+func TestSalvageHoldsMovedTokens(t *testing.T) {
+	f := startFixture(t, localcluster.Options{Shards: 3})
+	replicas, ids := f.listReplicas(3), findMovedIDs(2, 3, 3, 4)
+	f.waitUntilHealthy()
+	killNodes(replicas[2])
+	for _, id := range ids {
+		f.insertRange("events", id, id+1, 0)
+	}
+	f.GrowTo(t, 4)
+	f.query("ALTER TABLE events ADD SHARDS")
+	killNodes(replicas[:2]...)
+	require.NoError(t, replicas[1].Erase())
+	f.wipeRegistry()
+	f.startNodes(replicas[1:]...)
+	f.waitForCommand("restore --assume-lost s3r1", 0, "")
+	f.insertRange("events", ids[0], ids[0]+1, 0)
+	f.startNodes(replicas[0])
+	f.waitForCommand("salvage list --token "+buildInsert("", ids[1]).Token, 2, "moved")
+	f.requireResult("SELECT count() FROM events", "2")
+
+	f.waitForCommand("salvage replay --all", 2, "equal")
+	f.waitForCommand("salvage discard --all --reason equal", 0, "")
+	f.waitUntilHealthy()
+	for _, id := range ids {
+		f.insertRange("events", id, id+1, 1)
+	}
+	f.requireResult("SELECT count(), uniqExact(id) FROM events", "4\t2")
+}

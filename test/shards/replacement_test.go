@@ -1,0 +1,92 @@
+package shards
+
+import (
+	"errors"
+	"fmt"
+	"os/exec"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/config"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+// supersededExitCode keeps the service of a node from starting it again.
+const supersededExitCode = 3
+
+// startSuccessor starts the node name with the present cluster file and an empty directory.
+func (f *fixture) startSuccessor(name string, httpPort int) *localcluster.Process {
+	f.t.Helper()
+	successor := f.NewServerProcess(name+"-successor", config.JoinAddress(config.LoopbackHost, httpPort),
+		"server", "--config", f.ConfigPath, "--name", name, "--data-dir", f.t.TempDir())
+	f.t.Cleanup(successor.Kill)
+	require.NoError(f.t, successor.Start(f.t.Context()))
+	return successor
+}
+
+func TestReplacedNodeCannotReturn(t *testing.T) {
+	exits := make(chan struct{}, 8)
+	f := startFixture(t, localcluster.Options{Shards: 2, Secure: true, OnExit: func(process *localcluster.Process, err error) {
+		if exit, _ := errors.AsType[*exec.ExitError](err); process.Name != "s1r2" || exit == nil || exit.ExitCode() != supersededExitCode {
+			t.Errorf("%s exited: %v", process.Name, err)
+		}
+		exits <- struct{}{}
+	}})
+	waitForExit := func() {
+		t.Helper()
+		clustertest.WaitUntil(t, "the replaced process exits", func() error {
+			if len(exits) == 0 {
+				return errors.New("it runs")
+			}
+			<-exits
+			return nil
+		})
+	}
+	f.keepClusterFile()
+	f.insertRange("events", 0, 20, 0)
+	f.waitUntilHealthy()
+	replaced, port := f.Nodes[1], f.reservePorts(3)
+	command := fmt.Sprint("replace-node --name s1r2 --host 127.0.0.1 --base-port ", port)
+	f.waitForCommand(command, 1, "it still runs")
+	killNodes(f.Nodes[5])
+	require.NoError(t, replaced.Pause())
+	f.waitForCommand(command, 0, "expects s1r2")
+	f.waitForCommand(command, 0, "already expects s1r2")
+	successor := f.startSuccessor("s1r2", port)
+	f.startNodes(f.Nodes[5])
+	f.waitUntilHealthy()
+	f.insertRange("events", 0, 40, 20)
+
+	require.NoError(t, replaced.Resume())
+	waitForExit()
+	f.wipeRegistry()
+	require.NoError(t, replaced.Launch())
+	waitForExit()
+	f.waitUntilHealthy()
+
+	successor.Kill()
+	require.NoError(t, f.KillAllAndEraseCoordinators())
+	require.NoError(t, f.LaunchAll(t.Context()))
+	require.NoError(t, successor.Start(t.Context()))
+	waitForExit()
+	f.waitUntilHealthy()
+	killNodes(f.Nodes[2]) // The successor is now part of every quorum of its shard, and of the catalog.
+	f.insertRange("events", 0, 60, 40)
+	f.query("ALTER TABLE events ADD COLUMN added UInt8")
+	f.requireInserts("events", 60)
+}
+
+func TestNodeIsNotReplacedWhileItsDiskCanBeNeeded(t *testing.T) {
+	t.Parallel() // It mostly waits for a timeout.
+	f := startFixture(t, localcluster.Options{Shards: 3})
+	f.waitUntilHealthy()
+	replicas := f.listReplicas(3)
+	killNodes(replicas[:2]...)
+	f.wipeRegistry()
+	f.startNodes(replicas[1])
+	command := fmt.Sprint("replace-node --name s3r1 --host 127.0.0.1 --base-port ", f.reservePorts(3))
+	f.waitForCommand(command, 1, "its disk can still be needed")
+	f.waitForCommand("restore --assume-lost s3r1", 0, "")
+	f.waitForCommand(command, 0, "now expects s3r1")
+}
