@@ -132,6 +132,7 @@ func registerLoadFlags(set *pflag.FlagSet, options *drill.Options) {
 	set.IntVar(&options.LiveRowsPerSecond, "live-rate", options.LiveRowsPerSecond, "live rows per second for each shard")
 	set.IntVar(&options.LiveBatchRows, "live-batch-rows", options.LiveBatchRows, "rows in a live insert")
 	set.Float64Var(&options.QueriesPerSecond, "query-rate", options.QueriesPerSecond, "dashboard queries per second for the cluster")
+	set.Float64Var(&options.CampaignQueriesPerSecond, "campaign-query-rate", options.CampaignQueriesPerSecond, "one-campaign queries per second for the cluster")
 	set.BoolVar(&options.SecondTable, "second-table", options.SecondTable, "also insert into a table that a wipe leaves undamaged, and report its p99")
 	set.IntVar(&options.LagRows, "lag-rows", options.LagRows, "rows written to each shard while one replica is down")
 	set.IntVar(&options.BacklogRows, "backlog-rows", options.BacklogRows, "backlog for each shard")

@@ -2,12 +2,10 @@ package drill
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/workload"
 )
 
@@ -33,6 +31,9 @@ func (l *load) startLiveLoad(ctx context.Context, group *errgroup.Group, stop <-
 		if options.LiveRowsPerSecond > 0 {
 			interval := time.Second * time.Duration(options.LiveBatchRows) / time.Duration(options.LiveRowsPerSecond)
 			startLoop(interval, shard.Number, shard.insertLive)
+		}
+		if options.CampaignQueriesPerSecond > 0 {
+			startLoop(time.Duration(float64(time.Second)*float64(len(l.target.Shards))/options.CampaignQueriesPerSecond), shard.Number, shard.runCampaignQuery)
 		}
 		if options.SecondTable {
 			table := workload.Database + "." + options.getSecondTableName()
@@ -82,26 +83,6 @@ func (l *load) insertIntoSecondTable(ctx context.Context, writer *writer, index 
 	})
 	if err == nil && isMeasured {
 		l.reporter.addLatency(secondTableInsertLatency, scheduledTime)
-	}
-	return err
-}
-
-// runDashboardQuery sends the traffic panel and the campaign report in turn, through a different shard each time.
-func (l *load) runDashboardQuery(ctx context.Context, index int, scheduledTime time.Time) error {
-	table := l.options.getTable() + "_all"
-	statement := workload.BuildTrafficQuery(table, scheduledTime.Add(-backlogDuration), scheduledTime)
-	if index%2 == 1 {
-		statement = workload.BuildCampaignQuery(table, getDay(scheduledTime, 6))
-	} else if l.options.HasRollup {
-		statement = workload.BuildCampaignPanelQuery(table, rand.Uint32(), scheduledTime.Add(-backlogDuration), scheduledTime)
-	}
-	policy := client.RetryPolicy{Timeout: l.options.Timeout, AttemptTimeout: l.options.AttemptTimeout}
-	isDraining := l.isClockRunning.Load()
-	_, err := l.shards[index%len(l.shards)].queryFrom(ctx, index/2, policy, statement)
-	if err == nil && isDraining {
-		l.reporter.addLatency(drainQueryLatency, scheduledTime)
-	} else if err == nil && l.shards[0].getStage() == stageSteady {
-		l.reporter.addLatency(steadyQueryLatency, scheduledTime)
 	}
 	return err
 }

@@ -80,6 +80,8 @@ type Options struct {
 	LiveRowsPerSecond int     `json:"live_rows_per_second"`
 	LiveBatchRows     int     `json:"live_batch_rows"`
 	QueriesPerSecond  float64 `json:"queries_per_second"` // For the whole cluster.
+	// CampaignQueriesPerSecond is for the whole cluster too. Each shard adds one share.
+	CampaignQueriesPerSecond float64 `json:"campaign_queries_per_second,omitempty"`
 	// HasRollup adds a projection by campaign and minute, which the clock and the check include. The traffic panel then shows one campaign.
 	HasRollup bool `json:"has_rollup,omitempty"`
 	// SecondTable adds small inserts into a table that a wipe does not damage.
@@ -160,7 +162,7 @@ func (o Options) validate(shardCount int, controlsProcesses bool) error {
 		return errors.New("the rows of a seed part or batch and the connection count must be at least 1")
 	case max(o.SeedPartRows*seedDayCount, o.LiveBatchRows, o.BacklogBatchRows) > workload.MaxBatchRows:
 		return fmt.Errorf("an insert must not have more than %d rows", workload.MaxBatchRows)
-	case min(o.SeedParts, o.LiveRowsPerSecond, o.LagRows, o.BacklogRows) < 0 || min(o.QueriesPerSecond, o.RetryFraction) < 0 || o.ProbeInterval < 0:
+	case min(o.SeedParts, o.LiveRowsPerSecond, o.LagRows, o.BacklogRows) < 0 || min(o.QueriesPerSecond, o.CampaignQueriesPerSecond, o.RetryFraction) < 0 || o.ProbeInterval < 0:
 		return errors.New("counts, rates, the probe interval and the retry fraction must not be negative")
 	case !(o.LateFraction >= 0 && o.LateFraction <= 1) || o.hasLateRows() && (o.LateHours < 1 || o.LateHours > maxLateHours):
 		return fmt.Errorf("late fraction %v must be from 0 to 1, and late hours %d from 1 to %d", o.LateFraction, o.LateHours, maxLateHours)

@@ -103,6 +103,7 @@ func (r *Report) listFigureRows() []figureRow {
 		{"Live insert p99, during the drain", f.DrainInsertP99Milliseconds, "%.0f ms", "400 ms", "150 ms"},
 		{"Second table's insert p99, from the restore", f.SecondTableP99Milliseconds, "%.0f ms", "1000 ms", ""},
 		{"Dashboard query p99, during the drain", f.DrainQueryP99Milliseconds, "%.0f ms", "1500 ms", "500 ms"},
+		{"One-campaign query p99, during the drain", f.DrainCampaignQueryP99Milliseconds, "%.0f ms", "1000 ms", "200 ms"},
 		{"Longest insert stall in the drain", f.LongestStallSeconds, "%.2f s", "2 s", "0.5 s"},
 		{"Longest stall of a shard, by probes", f.LongestShardStallSeconds, "%.2f s", "2 s", "0.5 s"},
 		{"The same in a fault", f.FaultStallSeconds, "%.2f s", "2 s", "0.5 s"},

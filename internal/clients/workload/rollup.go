@@ -17,10 +17,25 @@ func BuildAddRollup(table string) string {
 	return fmt.Sprintf("ALTER TABLE %s ADD PROJECTION IF NOT EXISTS %s (SELECT %s, %s GROUP BY %[3]s)", table, RollupName, RollupKeys, RollupMeasures)
 }
 
-// BuildCampaignPanelQuery returns the measures of one campaign for each minute in [from, to]. random selects the campaign,
-// with the distribution of the rows.
-func BuildCampaignPanelQuery(table string, random uint32, from, to time.Time) string {
+// Panel is a time range of a dashboard that ends now.
+type Panel struct {
+	Duration time.Duration
+	// PeriodFunction returns the start of the period of one point of the chart.
+	PeriodFunction string
+}
+
+// The panels of a campaign.
+var (
+	LivePanel  = Panel{20 * time.Minute, "toStartOfMinute"}
+	DayPanel   = Panel{24 * time.Hour, "toStartOfHour"}
+	MonthPanel = Panel{30 * 24 * time.Hour, "toStartOfDay"}
+)
+
+// BuildCampaignPanelQuery returns the measures of one campaign for each period of panel. The bounds are not rounded to periods.
+// random selects the campaign, with the distribution of the rows.
+func BuildCampaignPanelQuery(table string, random uint32, panel Panel, now time.Time) string {
 	advertiser, campaign := sampleCampaign(random)
-	return fmt.Sprintf("SELECT toStartOfMinute(event_time) AS time, %s FROM %s WHERE advertiser_id = %d AND campaign_id = %d "+
-		"AND event_time >= toDateTime(%d) AND event_time <= toDateTime(%d) GROUP BY time ORDER BY time", RollupMeasures, table, advertiser, campaign, from.Unix(), to.Unix())
+	return fmt.Sprintf("SELECT %s(event_time) AS time, %s FROM %s WHERE advertiser_id = %d AND campaign_id = %d "+
+		"AND event_time >= toDateTime(%d) AND event_time <= toDateTime(%d) GROUP BY time ORDER BY time",
+		panel.PeriodFunction, RollupMeasures, table, advertiser, campaign, now.Add(-panel.Duration).Unix(), now.Unix())
 }
