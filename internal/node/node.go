@@ -36,6 +36,7 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/sql/layout"
 	"lodestone.example/lodestone.git/internal/statements/catalog"
+	"lodestone.example/lodestone.git/internal/statements/deletes"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
@@ -220,6 +221,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 		DelayedExpiries:     delayedExpiries,
 		ManualRestore:       cluster.Restore == config.RestoreManual,
 		FetchBytesPerSecond: int64(cluster.Limits.FetchMiBPerSecond) << 20,
+		CompileDelete:       deletes.Compile,
 		CompileTable:        func(table *schema.Table) (replica.TableLayout, error) { return layout.Get(table) },
 		Logger:              n.Logger, Metrics: prometheus.DefaultRegisterer, OnFatalError: n.reportFailure,
 	})
@@ -277,6 +279,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 		Logger:      n.Logger, QueryMemoryLimitBytes: budget.queryBytes, QueryDisk: queryDisk})
 	statements.RegisterMetrics(prometheus.DefaultRegisterer)
 	n.runUntilCleanup(statements.GetKafka().Run)
+	n.runUntilCleanup(statements.RunDeletes)
 	n.runUntilCleanup(func(ctx context.Context) { statements.RunArchives(ctx, delayedExpiries) })
 	var monitor coordinator.Monitor
 	n.admin = admin.New(admin.Config{Topology: nodes, NodeName: n.Name, RestoreMode: cluster.Restore, Authenticator: n.authenticator,

@@ -42,9 +42,10 @@ type activities struct {
 }
 
 type activity struct {
-	startedAt    time.Time
-	isTiny       bool
-	doneRowCount atomic.Uint64
+	startedAt     time.Time
+	deleteVersion uint64 // Of the last delete that a merge applies.
+	isTiny        bool
+	doneRowCount  atomic.Uint64
 }
 
 type failure struct {
@@ -104,8 +105,8 @@ func (a *activities) isTinyMergeRunning() bool {
 	return false
 }
 
-func (a *activities) beginMerge(job inventory.Merge) *activity {
-	a.merges[job.Target] = &activity{startedAt: time.Now(), isTiny: isTinyMerge(job)}
+func (a *activities) beginMerge(job inventory.Merge, deleteVersion uint64) *activity {
+	a.merges[job.Target] = &activity{startedAt: time.Now(), isTiny: isTinyMerge(job), deleteVersion: deleteVersion}
 	return a.merges[job.Target]
 }
 

@@ -2,22 +2,14 @@ package replica
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io/fs"
 	"slices"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/scheduler"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
-	"lodestone.example/lodestone.git/internal/replica/partstore"
-	"lodestone.example/lodestone.git/internal/storage/merge"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
-
-const removalPollInterval = 20 * time.Millisecond
 
 // RemoveDroppedColumns rewrites this replica's parts of a partition, or of all if partitionID is empty, that store a column
 // which was dropped by tableVersion. It returns once their former files are deleted.
@@ -37,7 +29,7 @@ func (h *Host) RemoveDroppedColumns(ctx context.Context, tableUUID string, table
 				return g.waitForReplacedFiles(ctx, partitionID)
 			}
 			for _, file := range files {
-				if err := g.rewriteFile(ctx, file); err != nil {
+				if err := g.rewriteFile(ctx, file, "OPTIMIZE leaves a dropped column", func(target *inventory.File, _ *schema.Table) { target.Level++ }); err != nil {
 					return err
 				}
 			}
@@ -89,57 +81,4 @@ func (g *group) hasMergeFromBefore(start time.Time, partitionID string) (isRunni
 		}
 	})
 	return isRunning
-}
-
-// rewriteFile merges file by itself, unless it is no longer served.
-func (g *group) rewriteFile(ctx context.Context, file inventory.File) error {
-	job := &inventory.Merge{Target: file, Sources: []inventory.File{file}}
-	job.Target.Level++
-	var sources []*part.File
-	var options merge.Options
-	var areMergesStopped bool
-	g.runLocked(func() {
-		state := g.machine.Manifest()
-		partition := state.Partitions[file.Partition]
-		if areMergesStopped = state.MergesStopped || partition != nil && partition.MergesStopped; !areMergesStopped && g.isServed(file) {
-			sources = g.files.Pin(job.Sources)
-			options = merge.Options{Table: g.table, Defaults: g.layout, Shard: g.id.Shard, Compression: g.host.config.MergeCompression}
-		}
-	})
-	if areMergesStopped {
-		return errcode.NewPermanent(errcode.Unfinished, "OPTIMIZE leaves a dropped column in partition ID %s, because its merges are stopped; run SYSTEM START MERGES", file.Partition)
-	} else if sources == nil {
-		return nil
-	}
-	defer g.files.Unpin(job.Sources)
-	job.SizeBytes = sources[0].GetSize()
-	err := g.runMerge(ctx, job, scheduler.Background, sources, options)
-	if errors.Is(err, part.ErrCorrupt) {
-		g.reportCorrupt(sources[0], err)
-	}
-	return err
-}
-
-// waitForReplacedFiles waits for the deletion of the parts that have left the inventory so far. That follows a sync of
-// the journal, and the end of the queries that read them.
-func (g *group) waitForReplacedFiles(ctx context.Context, partitionID string) error {
-	for _, name := range g.files.ListDirectory(partstore.PartsDirectory) {
-		file, isPart := inventory.ParseFileName(name)
-		for isPart && (partitionID == "" || file.Partition == partitionID) && g.isAwaitingDeletion(file) {
-			if !wait.Sleep(ctx, removalPollInterval) {
-				return fmt.Errorf("a running statement or a slow disk keeps the replaced part %s: %w", file.PartName(), ctx.Err())
-			}
-		}
-	}
-	g.files.RemoveRecycledFiles()
-	return g.files.CompactPacks(ctx)
-}
-
-func (g *group) isAwaitingDeletion(file inventory.File) bool {
-	isInInventory := false
-	if g.readState(func() { isInInventory = g.machine.Inventory().HasFile(file) }); isInInventory {
-		return false
-	}
-	_, err := g.files.FS.Stat(g.files.GetPartPath(file.FileName()))
-	return !errors.Is(err, fs.ErrNotExist)
 }

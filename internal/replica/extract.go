@@ -11,6 +11,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/deletion"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
@@ -133,7 +134,9 @@ func (g *group) runExtraction(ctx context.Context, extraction *inventory.Extract
 		return err
 	})
 	target, isUseful := extraction.GetTarget()
-	table, layout := g.getTable()
+	var options merge.Options
+	g.readState(func() { options = g.createMergeOptions() })
+	table := options.Table
 	if planned != nil && err == nil {
 		table = &schema.Table{}
 		err = json.Unmarshal(planned.state.Definition, table)
@@ -144,6 +147,9 @@ func (g *group) runExtraction(ctx context.Context, extraction *inventory.Extract
 	if err := handle.CheckTable(table); err != nil {
 		return err
 	}
+	if _, err := options.Deletes.OpenFilter(ctx, handle); errors.Is(err, deletion.ErrConditionErased) {
+		return nil // Only an operator can return its rows, by salvage.
+	}
 	if planned != nil {
 		if err = handle.Verify(ctx, func(int) error { return nil }); err == nil {
 			planned.files = append(planned.files, target)
@@ -152,8 +158,6 @@ func (g *group) runExtraction(ctx context.Context, extraction *inventory.Extract
 	}
 	g.logger.Warn("extracting a missing part from a file of an abandoned branch", "part", target.PartName(), "path", path)
 	job := &inventory.Merge{Target: target, SizeBytes: handle.GetSize() / max(source.RowCount/target.RowCount, 1)}
-	return g.runMerge(ctx, job, scheduler.Merge, []*part.File{handle}, merge.Options{
-		Table: table, Defaults: layout, Shard: g.id.Shard, Compression: g.host.config.MergeCompression,
-		KeepInsert: func(_ int, insert part.Insert) bool { return kept[insert] },
-	})
+	options.KeepInsert = func(_ int, insert part.Insert) bool { return kept[insert] }
+	return g.runMerge(ctx, job, scheduler.Merge, []*part.File{handle}, options)
 }

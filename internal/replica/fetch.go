@@ -16,6 +16,7 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/diskbudget"
 	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/storage/merge"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -194,18 +195,25 @@ func (g *group) handleFetch(ctx context.Context, request *fetchRequest, stream *
 	var files []inventory.File
 	var handles []*part.File
 	var fenceVersion uint64
+	var options merge.Options
 	g.runLocked(func() {
 		for _, requested := range request.RequestedRanges {
 			files = append(files, g.machine.Inventory().SelectFiles(g.machine.Manifest(), requested)...)
 		}
 		handles, fenceVersion = g.files.Pin(files), g.machine.Manifest().FenceVersion
+		if options = g.createMergeOptions(); options.Deletes != nil {
+			fenceVersion = max(fenceVersion, options.Deletes.Version)
+		}
 	})
 	defer g.files.Unpin(files)
-	if request.TableVersion < fenceVersion { // A merge here can have omitted a column that the requester still reads.
-		return errcode.New(errcode.Unfinished, "the columns changed at table version %d, and the requester is at version %d", fenceVersion, request.TableVersion)
+	if request.TableVersion < fenceVersion { // A merge here can have omitted a column or a row that the requester still reads.
+		return errcode.New(errcode.Unfinished, "the columns or rows changed at table version %d, and the requester is at version %d", fenceVersion, request.TableVersion)
 	}
 	reportProgress := newProgressReporter(stream, fileHeader{})
 	for index, handle := range handles {
+		if g.checkFetchedFile(ctx, files[index], handle, options.Table, options.Deletes) != nil {
+			continue
+		}
 		header, err := prepareFile(ctx, files[index], handle, request.Suspended, reportProgress)
 		if errors.Is(err, part.ErrCorrupt) {
 			g.reportCorrupt(handle, err)

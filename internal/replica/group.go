@@ -29,14 +29,16 @@ var errStopped = errcode.New(errcode.TableIsReadOnly, "the replica has stopped")
 
 // group is this node's replica of one group.
 type group struct {
-	host     *Host
-	id       manifest.GroupID
-	logger   *slog.Logger
-	journal  *journal.Group
-	tasks    *taskGroup
-	salvager *recovery.Salvager
-	backups  *recovery.Backups
-	files    *partstore.Store
+	host       *Host
+	id         manifest.GroupID
+	logger     *slog.Logger
+	journal    *journal.Group
+	tasks      *taskGroup
+	salvager   *recovery.Salvager
+	backups    *recovery.Backups
+	files      *partstore.Store
+	conditions conditionCache
+	deletes    deleteWorker
 	// disk has the renames and journal writes that the machine has decided, and that have not finished.
 	disk diskqueue.Queue
 
@@ -115,6 +117,8 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 		MaxBlockedJitter: time.Duration(h.config.Topology.GetShardCount()-1) * blockedJitterPerShard,
 		FormatVersion:    h.GetFormatVersion,
 	}, disk, h.readClock())
+	g.conditions.files.FS, g.conditions.files.Directory = h.config.FS, g.files.GetPath(conditionsDirectory)
+	g.deletes.wakeup, g.deletes.requests = make(chan struct{}, 1), make(chan chan error)
 	recoveryConfig := createRecoveryConfig(g)
 	g.salvager, g.backups = recovery.NewSalvager(recoveryConfig), recovery.NewBackups(recoveryConfig)
 	journaled := g.machine.GetVoteReport().Last
@@ -124,6 +128,7 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 	g.tasks.start(g.run)
 	g.salvager.ScheduleReview()
 	g.tasks.start(g.files.RunRemovals)
+	g.tasks.start(g.runDeletes)
 	if g.files.HasDamagedStagedFiles() {
 		g.tasks.start(func(ctx context.Context) { g.discardDamagedStagedFiles(ctx, journaled) })
 	}
@@ -288,7 +293,9 @@ func (g *group) loadTable(state *manifest.Manifest) {
 		g.logger.Error("the logged schema is not usable", "version", state.Version, "error", err)
 		return
 	}
-	g.table = table
+	if g.table = table; table.Deletes.GetLastVersion() != 0 {
+		wait.Wake(g.deletes.wakeup)
+	}
 	g.tableName.Store(new(table.GetQualifiedName()))
 }
 

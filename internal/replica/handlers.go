@@ -20,6 +20,7 @@ func (h *Host) registerHandlers() {
 	shard.DigestSeedMethod.Handle(server, h.handleDigestSeed)
 	h.config.Shards.SetLocalReplica(h.node, h.handleSubmit, h.handleDigestSeed)
 	h.config.Shards.HandleRelays(server)
+	conditionMethod.Handle(server, h.handleCondition)
 	shard.RestoreMethod.Handle(server, h.handleRestore)
 	shard.StatusMethod.Handle(server, func(ctx context.Context, request *shard.StatusRequest) (*[]shard.GroupStatus, error) {
 		statuses := h.GetStatus(ctx, *request)

@@ -69,8 +69,10 @@ type Config struct {
 	// MinPackedParts is that of partstore.Config, which tests reduce.
 	MinPackedParts int
 	PartCache      *part.Cache
-	CompileTable   func(*schema.Table) (TableLayout, error)
-	ManualRestore  bool
+	// CompileDelete takes the file of the condition, or nil for an expiry.
+	CompileDelete func(*schema.Table, schema.Delete, []byte) (part.RowCondition, error)
+	CompileTable  func(*schema.Table) (TableLayout, error)
+	ManualRestore bool
 	// DelayedExpiries, which can be nil, gets the UUID of a table whose TTL waits for an archive, unless it is full.
 	DelayedExpiries chan<- string
 	// FetchBytesPerSecond caps the download of missing parts. 0 means no cap.
@@ -124,6 +126,8 @@ type Host struct {
 	// The slots have one element for each background sync of a received file.
 	stageSyncSlots, fetchSyncSlots chan struct{}
 	fetchSlots                     *semaphore.Weighted // See fetchSlotCount.
+	// deleteSlots has an element for each part that a delete rewrites.
+	deleteSlots chan struct{}
 	// listingSlots has one element for each listing of a directory by a status.
 	listingSlots chan struct{}
 
@@ -151,6 +155,7 @@ func Open(config Config) (*Host, error) {
 		config: config, node: node, process: manifest.ProcessID(rand.Uint64() | 1), startedAt: time.Now(),
 		metrics: newMetrics(config.Metrics), tasks: newTaskGroup(context.Background()),
 		stageSyncSlots: make(chan struct{}, partstore.MaxParallelSyncs), fetchSlots: semaphore.NewWeighted(fetchSlotCount), fetchSyncSlots: make(chan struct{}, maxParallelFetchSyncs),
+		deleteSlots:  make(chan struct{}, countSmallMergeWorkers(config.MergeMemoryBytes)),
 		listingSlots: make(chan struct{}, maxParallelListings),
 	}
 	for replica, member := range config.Topology.GetReplicas(node.Shard) {
@@ -235,6 +240,9 @@ func (h *Host) StartGroup(tableUUID string, options StartOptions) error {
 	g.enqueueEvent(func() {
 		if options.Table != nil {
 			g.machine.SetTable(options.Table)
+			if len(options.Table.Deletes) > 0 {
+				wait.Wake(g.deletes.wakeup)
+			}
 		}
 		if options.IsNew {
 			g.machine.MarkNew()

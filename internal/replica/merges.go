@@ -88,6 +88,11 @@ func (h *Host) runMergeWorker(ctx context.Context, lane int) {
 	}
 }
 
+// createMergeOptions runs under the mutex.
+func (g *group) createMergeOptions() merge.Options {
+	return merge.Options{Table: g.table, Defaults: g.layout, Deletes: g.createDeletes(g.table), Shard: g.id.Shard, Compression: g.host.config.MergeCompression}
+}
+
 // mergeRun is one merge of a batch.
 type mergeRun struct {
 	inventory.Merge
@@ -104,9 +109,9 @@ func (g *group) runNextMerges(ctx context.Context, lane int) bool {
 	var options merge.Options
 	var partCount int
 	g.readState(func() {
-		options = merge.Options{Table: g.table, Defaults: g.layout, Shard: g.id.Shard, Compression: g.host.config.MergeCompression}
+		options = g.createMergeOptions()
 		for _, job := range g.selectMerges(lane) {
-			runs = append(runs, &mergeRun{Merge: job, sources: g.files.Pin(job.Sources), activity: g.activities.beginMerge(job)})
+			runs = append(runs, &mergeRun{Merge: job, sources: g.files.Pin(job.Sources), activity: g.activities.beginMerge(job, g.table.Deletes.GetLastVersion())})
 			partCount = max(partCount, g.machine.Inventory().GetPartitionTotals(job.Target.Partition).FileCount, g.machine.CountMergeDebt())
 		}
 	})

@@ -106,7 +106,7 @@ func (g *group) createStaleSnapshot(plannedVersion, maximumIndex uint64) (*part.
 	}
 	snapshot, err := g.createSnapshot(manifest.Position{}, part.ReadOptions{MaximumIndex: maximumIndex}, true)
 	if err == nil {
-		snapshot.Table = table
+		snapshot.Table, snapshot.Deletes = table, g.createDeletes(table)
 	}
 	return snapshot, err
 }
@@ -165,7 +165,7 @@ func (g *group) createSnapshot(position manifest.Position, options part.ReadOpti
 			g.host.node.Name, state.Version, max(options.MinimumVersion, 1))
 	}
 	index = min(index, cmp.Or(options.MaximumIndex, index))
-	snapshot := &part.Snapshot{Table: g.table, Index: index, Stale: isStale, ReportCorrupt: g.reportCorrupt}
+	snapshot := &part.Snapshot{Table: g.table, Deletes: g.createDeletes(g.table), RowDigest: g.table.Deletes.GetLastVersion(), Index: index, Stale: isStale, ReportCorrupt: g.reportCorrupt}
 	versions := g.acquirePartitions(index, options.IncludeDetached)
 	snapshot.Partitions = make([]*part.Partition, len(versions))
 	for position, version := range versions {

@@ -59,6 +59,10 @@ func (r recoveryGroup) EnqueueDiskCall(call func()) {
 
 func (r recoveryGroup) GetTable() (*schema.Table, recovery.Layout) { return r.g.table, r.g.layout }
 
+func (r recoveryGroup) CreateDeletes(isSelected func(schema.Delete) bool) *part.Deletes {
+	return r.g.createSelectedDeletes(r.g.table, isSelected)
+}
+
 func (r recoveryGroup) OpenSnapshot(ctx context.Context, options part.ReadOptions) (*part.Snapshot, error) {
 	return r.g.host.OpenSnapshot(ctx, r.g.id.Table, options)
 }

@@ -44,6 +44,15 @@ type PartInfo struct {
 	AttemptIDSum uint64
 	Active       bool
 	File         *part.File
+	deletes      *part.Deletes
+}
+
+// CountStoredRows returns RowCount without the rows that a delete has removed from the file. It can read the footer.
+func (p PartInfo) CountStoredRows() uint64 {
+	if rowCount, err := p.deletes.CountStoredRows(p.File); err == nil {
+		return rowCount
+	}
+	return p.RowCount
 }
 
 // DetachedPart describes a part that reads do not see.
@@ -218,10 +227,11 @@ func (h *Host) listParts(tableUUID, partitionID string, isDetached bool) []PartI
 			return isDetached != (expected != nil && file.Max <= expected.DetachedThrough) || partitionID != "" && file.Partition != partitionID
 		})
 		parts = make([]PartInfo, len(files))
+		deletes := g.createDeletes(g.table)
 		for index, file := range files {
 			parts[index] = PartInfo{
 				PartitionID: file.Partition, MinBlock: file.Min, MaxBlock: file.Max,
-				Level: file.Level, RowCount: file.RowCount, AttemptIDSum: file.AttemptIDSum, Active: g.isServed(file), File: g.files.GetHandle(file),
+				Level: file.Level, RowCount: file.RowCount, AttemptIDSum: file.AttemptIDSum, Active: g.isServed(file), File: g.files.GetHandle(file), deletes: deletes,
 			}
 		}
 	})

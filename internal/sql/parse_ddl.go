@@ -274,8 +274,11 @@ func (p *parser) parseAlterCommand() AlterCommand {
 			command.BackupName = p.parseString()
 		}
 	default:
-		if p.token.is("DELETE") || p.token.is("UPDATE") {
-			p.failUnsupported("a mutation (ALTER TABLE ... " + strings.ToUpper(p.token.text) + ")")
+		if p.accept("DELETE") {
+			return p.parseDeleteCommand()
+		}
+		if p.token.is("UPDATE") {
+			p.failUnsupported("a mutation (ALTER TABLE ... UPDATE)")
 		}
 		p.refuseKeywords("ALTER TABLE ... ")
 	}

@@ -62,8 +62,10 @@ func (p *parser) parseStatementBody() Statement {
 		return &Set{Options{Settings: p.parseSettings()}}
 	case p.accept("KILL"):
 		return p.parseKill()
-	case p.token.is("DELETE") || p.token.is("UPDATE"):
-		p.failUnsupported("a mutation (" + strings.ToUpper(p.token.text) + ")")
+	case p.accept("DELETE"):
+		return p.parseDelete()
+	case p.token.is("UPDATE"):
+		p.failUnsupported("a mutation (UPDATE)")
 	case p.token.isIn(unsupportedStatements):
 		p.failUnsupported(strings.ToUpper(p.token.text))
 	case p.token.kind == tokenEnd:

@@ -265,7 +265,7 @@ var errorCases = []struct {
 	{"SELECT a FROM t GROUP BY a, ROLLUP(b)", errcode.NotImplemented, "beside other keys"},
 	{"SELECT a FROM t FINAL SAMPLE 1", errcode.NotImplemented, "SAMPLE"},
 	{"SELECT a FROM t LIMIT 1 WITH TIES", errcode.NotImplemented, "WITH TIES"},
-	{"ALTER TABLE t ON CLUSTER main DELETE WHERE a = 1", errcode.NotImplemented, "a mutation (ALTER TABLE ... DELETE)"},
+	{"ALTER TABLE t ON CLUSTER main UPDATE a = 2 WHERE a = 1", errcode.NotImplemented, "a mutation (ALTER TABLE ... UPDATE)"},
 	{"ALTER TABLE t MODIFY COLUMN a UInt8", errcode.NotImplemented, "ALTER TABLE ... MODIFY COLUMN"},
 	{"BACKUP TABLE t TO Disk('a', 'b')", errcode.NotImplemented, "BACKUP"},
 	{"CREATE MATERIALIZED VIEW v AS SELECT 1", errcode.SyntaxError, "TO or ENGINE"},

@@ -91,6 +91,8 @@ const (
 	Unfreeze        AlterKind = "UNFREEZE"
 	AttachBackup    AlterKind = "ATTACH BACKUP" // Loads a frozen copy. ClickHouse has no such command.
 
+	DeleteRows AlterKind = "DELETE" // Also DELETE FROM.
+
 	ModifyQuery           AlterKind = "MODIFY QUERY"
 	AddProjection         AlterKind = "ADD PROJECTION"
 	DropProjection        AlterKind = "DROP PROJECTION"
@@ -106,7 +108,8 @@ type AlterCommand struct {
 	First            bool
 	After            string
 	TTL              Expression
-	Comment          string // ModifyComment.
+	Condition        Expression // DeleteRows.
+	Comment          string     // ModifyComment.
 	Partition        Partition
 	LoadedPartitions []Partition          // AttachBackup.
 	Projection       ProjectionDefinition // Only AddProjection sets more than its Name.

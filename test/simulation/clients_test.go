@@ -145,7 +145,7 @@ func (g *group) buildParts(inserts []*insert, selections []insertion.Selection) 
 				s.rowCount = 1
 			}
 			part := &parts[getPartitionIndex(partition)]
-			part.records, part.blocks = append(part.records, insertRecord{s, selection.TableVersion}), append(part.blocks, selection.Block)
+			part.records, part.blocks = append(part.records, insertRecord{share: s, tableVersion: selection.TableVersion}), append(part.blocks, selection.Block)
 			if len(part.records) > 1 {
 				g.recordCoverage("combined part")
 			}

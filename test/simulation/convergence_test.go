@@ -287,6 +287,9 @@ func (g *group) findDivergence() string {
 		if status := n.machine.GetStatus(); !status.IsInSync || len(n.machine.Inventory().ListGaps()) > 0 || !n.isRunning() {
 			return fmt.Sprintf("%s is not in sync: %+v", names[n.replica], status)
 		}
+		if problem := n.findUnappliedDelete(); problem != "" {
+			return problem
+		}
 	}
 	image := g.readImage()
 	published, err := image.GetManifest()

@@ -121,6 +121,9 @@ func (o *oracle) checkResult(i *insert, result insertion.Result, generation uint
 		o.recordCoverage("detached duplicate")
 	default:
 		o.checkGeneration(i, generation, reservedShares, shares, a)
+		if i.window != (manifest.Window{}) && o.hasDeletedRow(slices.DeleteFunc(slices.Clone(reservedShares), func(s *loggedShare) bool { return s.key.generation != generation }), a) {
+			o.fail("block %d has no token, and is a duplicate of deleted rows", i.number)
+		}
 		o.observeSaved(i, generation, slices.DeleteFunc(shares, func(s *loggedShare) bool { return s.key.generation != generation }), a)
 	}
 }

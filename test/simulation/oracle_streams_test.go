@@ -90,7 +90,7 @@ func (c *catalog) hasResumedAfter(version uint64) bool {
 // applyStreamChange precedes the other effects of change on m.
 func (o *oracle) applyStreamChange(m *model, change *manifest.Change) {
 	hasMissedRemoval := m.mayLackEntries && slices.ContainsFunc(change.Operations, func(operation manifest.PartitionOperation) bool {
-		return operation.Kind == manifest.DropPartition || operation.Kind == manifest.DetachPartition
+		return operation.Kind == manifest.DropPartition || operation.Kind == manifest.DetachPartition || operation.Kind == manifest.DeleteRows
 	})
 	if m.mayLackEntries = m.mayLackEntries && !change.IsConfirmed; hasMissedRemoval || m.isRebuilt && m.version == 0 {
 		m.pausedVersion = change.Version

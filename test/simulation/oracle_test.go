@@ -336,11 +336,13 @@ func (o *oracle) checkRead(n *node) {
 		return
 	}
 	index, err := n.machine.GetReadableIndex()
-	contents, isWhole := n.readFiles(n.listAttachedFiles(index))
+	files := n.listAttachedFiles(index)
+	contents, isWhole := n.readFiles(files)
 	if err != nil || !isWhole {
 		return
 	}
 	o.recordCoverage("read")
+	o.checkDeletedRows(n, files, contents)
 	// Attempt IDs are random, so equal sums mean equal sets.
 	var servedCount int
 	var servedSum uint64

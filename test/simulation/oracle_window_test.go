@@ -57,6 +57,10 @@ func (o *oracle) checkGeneration(i *insert, generation uint32, reservedShares, s
 
 // checkAmbiguous checks that an equal insert is refused only if a replay, a part file or a later epoch leaves its age open.
 func (o *oracle) checkAmbiguous(i *insert, shares []*loggedShare, a *attempt) {
+	if i.window != (manifest.Window{}) && a.leader.machine.Manifest().DeletedAt != 0 {
+		o.recordCoverage("equal insert after a delete")
+		return
+	}
 	o.recordCoverage("ambiguous age")
 	hasOpenAge := func(s *loggedShare) bool {
 		isOfEarlierEpoch := a.leader.applied.getAncestor(s.index).head.Position.Epoch < a.reply.Position.Epoch

@@ -8,6 +8,7 @@ type profile struct {
 	isScripted  bool
 	hasStreams  bool // Producers send streams, and an operator moves, skips and resumes them.
 
+	hasDeletes bool // Statements delete single rows.
 	// Faults of etcd. A rollback is a snapshot restore or keys that are copied back. A silent one is a copy of etcd's
 	// data directories, which no stamp reveals.
 	wipe, rollback, silentRollback bool

@@ -90,6 +90,7 @@ type share struct {
 	ticketEpoch         manifest.Epoch // The epoch of the client's reservation.
 	isLogged, isRefused bool
 	isApproved          bool                 // An operator has replayed it.
+	mayHaveDeletedRow   bool                 // An operator has replayed it without the condition of a DELETE.
 	indexedAt           manifest.InsertClock // The latest at which a replica has read its block ID from a file.
 }
 
@@ -105,6 +106,9 @@ func (s *share) observeIndexing(clock manifest.InsertClock) {
 type insertRecord struct {
 	*share
 	tableVersion uint64
+	// footerVersion is that of the merge that wrote the file, or 0. isErased says that the file lacks the row of the person.
+	footerVersion uint64
+	isErased      bool
 }
 
 func describePart(records []insertRecord) manifest.NewPart {

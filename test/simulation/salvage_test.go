@@ -21,9 +21,12 @@ type salvageRun struct {
 	startedAt time.Duration
 	history   replay.History
 	contents  map[string][]insertRecord
-	isCommand bool
-	files     []*replay.File
-	reasons   map[*replay.File]replay.Reason
+	// replayedRows is contents after the deletes. lacksDelete has replay.File.LacksDelete.
+	replayedRows map[string][]insertRecord
+	lacksDelete  map[string]bool
+	isCommand    bool
+	files        []*replay.File
+	reasons      map[*replay.File]replay.Reason
 	// lastPosition is that of the last commit.
 	lastPosition manifest.Position
 }
@@ -31,7 +34,13 @@ type salvageRun struct {
 func (n *node) newSalvageRun(contents map[string][]insertRecord) *salvageRun {
 	n.isSalvaging = true
 	history := replay.History{Table: n.machine.GetSalvageTable(), CanKeyVary: n.canKeyVary || !n.profile.isScripted && n.chance(0.5)}
-	return &salvageRun{node: n, owner: n.process, startedAt: n.now, history: history, contents: maps.Clone(contents), reasons: map[*replay.File]replay.Reason{}}
+	r := &salvageRun{node: n, owner: n.process, startedAt: n.now, history: history, contents: maps.Clone(contents), reasons: map[*replay.File]replay.Reason{}}
+	r.replayedRows, r.lacksDelete = map[string][]insertRecord{}, map[string]bool{}
+	for name, records := range contents {
+		rows, err := n.readRows(name, records)
+		r.replayedRows[name], r.lacksDelete[name] = rows, err != nil
+	}
+	return r
 }
 
 func (n *node) startSalvage() {
@@ -39,6 +48,10 @@ func (n *node) startSalvage() {
 	n.enqueueEvent(r.owner, n.getLatency(), func() {
 		for _, stored := range listFiles(r.contents) {
 			file := stored.readInserts()
+			if file.LacksDelete = r.lacksDelete[file.Name]; !replay.CanJudge(n.machine, file) {
+				n.enqueueEvent(r.owner, salvageRetryDelay, func() { n.isSalvaging = false })
+				return
+			}
 			file.IsLateCommit = replay.IsLateCommit(n.machine.Manifest(), file.Name)
 			if file.Evidence = replay.GetEvidence(n.machine, file.Name, slices.Contains(n.disk.onlyStagedNames, file.Name)); r.history.IsDropped(file) {
 				r.keepFile(file, replay.Dropped)
@@ -64,6 +77,7 @@ func (n *node) resolveHeldFiles(isCommand bool) {
 	r.isCommand = isCommand
 	for _, stored := range listFiles(r.contents) {
 		file := stored.readInserts()
+		file.LacksDelete = r.lacksDelete[file.Name]
 		if file.HoldReason = n.disk.holdReasons[file.Name]; r.history.IsDropped(file) {
 			continue
 		}
@@ -196,10 +210,14 @@ func (r *salvageRun) buildParts(plans []*replay.Part, tableVersion uint64) (part
 		r.recordCoverage("replay")
 		part := builtPart{blocks: plan.Blocks}
 		for index, source := range plan.Sources {
-			for _, record := range r.contents[source.Name] {
+			for _, record := range r.replayedRows[source.Name] {
 				if plan.TakeInsert(index, record.block) {
 					record.isApproved = record.isApproved || r.isCommand
-					part.records = append(part.records, insertRecord{record.share, tableVersion})
+					record.mayHaveDeletedRow = record.mayHaveDeletedRow || r.isCommand && source.LacksDelete
+					if record.isErased {
+						r.recordCoverage("replay after a delete")
+					}
+					part.records = append(part.records, insertRecord{share: record.share, tableVersion: tableVersion, isErased: record.isErased})
 				}
 			}
 		}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -24,11 +25,12 @@ const (
 	setsTTL
 	removesTTL
 	resumesStreams
+	deletesRows
 )
 
 var effects = map[string]effect{
 	"DROP PARTITION": dropsRows, "TRUNCATE": dropsRows, "DETACH PARTITION": detachesRows, "ATTACH PARTITION": attachesRows,
-	"ADD COLUMN": changesColumns, "DROP COLUMN": changesColumns, "MODIFY TTL": setsTTL, "REMOVE TTL": removesTTL,
+	"ADD COLUMN": changesColumns, "DROP COLUMN": changesColumns, "MODIFY TTL": setsTTL, "REMOVE TTL": removesTTL, deleteStatement: deletesRows,
 }
 
 // statement is DDL that the catalog has committed.
@@ -36,6 +38,7 @@ type statement struct {
 	version   uint64 // Of the table after it.
 	effect    effect
 	partition string // Empty means all.
+	person    int    // Of deletesRows.
 }
 
 func (s statement) affects(rows *share) bool {
@@ -45,6 +48,7 @@ func (s statement) affects(rows *share) bool {
 func describeStatement(text string, version uint64) statement {
 	described := statement{version: version}
 	_, described.partition, _ = strings.Cut(text, "PARTITION ")
+	described.person, _ = strconv.Atoi(strings.TrimPrefix(text, deleteStatement))
 	for keywords, effect := range effects {
 		if strings.Contains(text, keywords) {
 			described.effect = effect
@@ -73,6 +77,9 @@ func mustSucceed[T any](value T, err error) T {
 }
 
 func planChange(state *ddl.State, text string, shardCount int) *ddl.Change {
+	if person, isDelete := strings.CutPrefix(text, deleteStatement); isDelete {
+		return planDelete(state, person)
+	}
 	return mustSucceed(ddl.Plan(state, ddl.Request{Statement: mustSucceed(sql.Parse(text)), UUID: tableUUID, ShardCount: shardCount})).Change
 }
 

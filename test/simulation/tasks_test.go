@@ -99,7 +99,7 @@ func (n *node) fetchFiles(p *process, fetch *inventory.Fetch) {
 			break
 		}
 		for _, file := range source.machine.Inventory().SelectFiles(source.machine.Manifest(), requested) {
-			if records := source.readFile(file); records != nil {
+			if records := source.readFile(file); records != nil && source.canSendFile(file, records) {
 				n.recordCoverage("fetch")
 				isEmpty = false
 				n.enqueueEvent(p, n.getLatency(), func() { n.addFile(p, file, records) })
@@ -125,10 +125,14 @@ func (n *node) extractMissing(requested inventory.RequestedRange, publish func(i
 	for _, source := range sources {
 		file, isPart := inventory.ParseFileName(source.name)
 		extraction, isPossible := inventory.NewExtraction(file, requested)
-		if !isPart || !isPossible {
+		if !isPart || !isPossible || source.records == nil {
 			continue
 		}
-		records := slices.DeleteFunc(slices.Clone(source.records), func(r insertRecord) bool {
+		records, err := n.readRows(source.name, source.records)
+		if err != nil {
+			continue
+		}
+		records = slices.DeleteFunc(slices.Clone(records), func(r insertRecord) bool {
 			return !extraction.AddInsert(n.machine.Manifest(), n.disk.journal.blocks[r.block.ID], r.block.BlockIdentity, r.rowCount, r.attemptID)
 		})
 		if target, isUseful := extraction.GetTarget(); isUseful {
@@ -145,6 +149,11 @@ func (n *node) mergeFiles(p *process) {
 	if merges := p.machine.Inventory().ListMerges(); len(merges) > 0 {
 		job = pick(n.random, merges...)
 		sources, _ = n.readFiles(job.Sources)
+		for index := 0; index < len(sources); index++ {
+			if sources[index] = n.readServedRows(job.Sources[index], sources[index]); sources[index] == nil {
+				sources = nil
+			}
+		}
 	}
 	p.finishMerge = sync.OnceFunc(func() {
 		p.isMerging = false

@@ -10,6 +10,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/mergeplan"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
@@ -69,6 +70,7 @@ type world struct {
 
 	groups  []*group
 	catalog catalog
+	deletes deleteState
 	etcd    etcd
 
 	// The share of messages that are lost, and of operations that are slow. Both are 0 once the faults stop.
@@ -124,6 +126,7 @@ func newWorld(seed uint64, faults profile) *world {
 		}
 		w.groups = append(w.groups, g)
 	}
+	w.deletes.definitions = map[string]schema.Deletes{}
 	w.createTable()
 	return w
 }
@@ -235,6 +238,9 @@ func (w *world) runSchedule() {
 	w.repeatDuringFaults(pick(w.random, 500*time.Millisecond, 2*time.Second, 10*time.Second), w.sendStatement)
 	if w.profile.hasStreams {
 		w.startStreams()
+	}
+	if w.profile.hasDeletes {
+		w.startDeletes()
 	}
 	w.runFor(pick(w.random, 5*time.Second, 12*time.Second, 25*time.Second))
 	w.stopFaults()

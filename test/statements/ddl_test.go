@@ -63,7 +63,7 @@ func testCreateAndDescribe(t *testing.T, cluster *clustertest.Cluster) {
 	expectError(t, last, "CREATE TABLE copied (a UInt8) ORDER BY a", errcode.TableAlreadyExists, "default.copied")
 	expectError(t, last, "CREATE TABLE log (a UInt8) ENGINE = Log", errcode.NotImplemented, "Log")
 	expectError(t, last, "SHOW TABLES FROM absent", errcode.UnknownDatabase, "absent")
-	expectError(t, last, "ALTER TABLE copied ON CLUSTER main DELETE WHERE user_id = 12345", errcode.NotImplemented, "mutation")
+	expectError(t, last, "ALTER TABLE copied ON CLUSTER main UPDATE user_id = 1 WHERE user_id = 12345", errcode.NotImplemented, "mutation")
 }
 
 func testColumns(t *testing.T, cluster *clustertest.Cluster) {

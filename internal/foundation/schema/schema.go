@@ -88,6 +88,7 @@ type Table struct {
 	// AbandonedVersions holds the versions of a target that forced generations have skipped. See IsAbandonedArchive.
 	AbandonedVersions []InsertRange `json:"abandoned_versions,omitempty"`
 
+	Deletes Deletes `json:"deletes,omitzero"`
 	// SkippedColumnIDs holds the ranges that forced generations have skipped. Only abandoned DDL has used them.
 	SkippedColumnIDs []ColumnIDRange `json:"skipped_column_ids,omitempty"`
 

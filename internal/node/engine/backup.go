@@ -63,7 +63,8 @@ func (x *execution) runBackupCommand(ctx context.Context, statement *sql.AlterTa
 	}
 	request := maintenanceRequest{
 		Action: string(command.Kind), PartitionID: partitionID, BackupName: command.BackupName, AllowsNewerRows: x.settings.AllowNonEmptyTables,
-		TableUUID: table.UUID, TableVersion: table.Version, Statement: backupStatement{NodeName: x.node.Name, ID: rand.Uint64()},
+		AllowsDeletedRows: x.settings.AllowDeletedRows,
+		TableUUID:         table.UUID, TableVersion: table.Version, Statement: backupStatement{NodeName: x.node.Name, ID: rand.Uint64()},
 	}
 	if command.Kind == sql.Freeze && request.BackupName == "" {
 		request.BackupName = time.Now().UTC().Format("20060102T150405.000000")
@@ -82,7 +83,7 @@ func (x *execution) runBackupCommand(ctx context.Context, statement *sql.AlterTa
 func (e *Engine) createBackupRequest(request *maintenanceRequest) recovery.BackupRequest {
 	return recovery.BackupRequest{
 		TableUUID: request.TableUUID, TableVersion: request.TableVersion, Name: request.BackupName, PartitionID: request.PartitionID,
-		LoadedPartitionIDs: request.LoadedPartitionIDs, AllowsNewerRows: request.AllowsNewerRows,
+		LoadedPartitionIDs: request.LoadedPartitionIDs, AllowsNewerRows: request.AllowsNewerRows, AllowsDeletedRows: request.AllowsDeletedRows,
 		CheckStatement: func(ctx context.Context) error {
 			_, err := checkBackupStatementMethod.Call(ctx, e.config.PeerClient, request.Statement.NodeName, &backupCheck{request.Statement})
 			return err

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -64,6 +65,8 @@ type Engine struct {
 	backupStatements sync.Map
 	// archiveWrites lets the nodes that finish a slow archive share one attempt.
 	archiveWrites singleflight.Group
+	// deleteFailures maps the UUID of a table with unfinished deletes to a deleteFailure.
+	deleteFailures sync.Map
 }
 
 // New returns an engine and registers its handlers with config.PeerServer.
@@ -83,6 +86,7 @@ func New(config Config) *Engine {
 	checkBackupStatementMethod.Handle(config.PeerServer, e.handleCheckBackupStatement)
 	findExpiredRowsMethod.Handle(config.PeerServer, e.handleFindExpiredRows)
 	findNewInsertsMethod.Handle(config.PeerServer, e.handleFindNewInserts)
+	deleteFailureMethod.Handle(config.PeerServer, e.handleDeleteFailure)
 	inspectBackupMethod.Handle(config.PeerServer, e.handleInspectBackup)
 	return e
 }
@@ -187,6 +191,9 @@ func (x *execution) execute(ctx context.Context, statement sql.Statement) error 
 		if sql.HasAddShards(node.Commands) {
 			return x.addShards(ctx, node)
 		}
+		if node.Commands[0].Kind == sql.DeleteRows {
+			return x.deleteRows(ctx, node)
+		}
 		if node.Commands[0].Kind.IsForStreams() {
 			return x.alterStreams(ctx, node)
 		}
@@ -201,8 +208,12 @@ func (x *execution) execute(ctx context.Context, statement sql.Statement) error 
 	return x.waitForProjections(ctx, statement)
 }
 
+func (x *execution) getDDLTimeout() time.Duration {
+	return cmp.Or(x.settings.DistributedDDLTaskTimeout, settings.Default().DistributedDDLTaskTimeout)
+}
+
 func (x *execution) changeCatalog(ctx context.Context, statement sql.Statement) error {
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(x.settings.DistributedDDLTaskTimeout, settings.Default().DistributedDDLTaskTimeout))
+	ctx, cancel := context.WithTimeout(ctx, x.getDDLTimeout())
 	defer cancel()
 	return x.executeWithArchives(ctx, statement, x.session.Database)
 }

@@ -30,6 +30,7 @@ type maintenanceRequest struct {
 	LoadedPartitionIDs []string
 	BackupName         string
 	AllowsNewerRows    bool
+	AllowsDeletedRows  bool `cbor:",omitempty"`
 	Statement          backupStatement
 }
 
@@ -112,6 +113,10 @@ func (e *Engine) handleMaintenance(ctx context.Context, request *maintenanceRequ
 		err = e.prepareArchive(ctx, request)
 	case writeArchiveAction:
 		_, err, _ = e.archiveWrites.Do(fmt.Sprint(request.TableUUID, "/", request.TableVersion), func() (any, error) { return nil, e.writeArchive(ctx, request) })
+	case applyDeletesAction:
+		err = e.applyDeletes(ctx, request)
+	case eraseConditionsAction:
+		err = host.EraseConditions(ctx, request.TableUUID, request.TableVersion)
 	case expirePartsAction:
 		err = host.ExpireParts(ctx, request.TableUUID)
 	case removeDroppedColumnsAction:

@@ -35,6 +35,8 @@ func (x *execution) logRemovals(statement sql.Statement, err error) {
 			switch command.Kind {
 			case sql.DropPartition, sql.DetachPartition:
 				logRemoval(string(command.Kind), "table", qualifyName(node.Table), "partition", formatPartition(command.Partition))
+			case sql.DeleteRows: // The log must not keep the values of the condition.
+				logRemoval(string(command.Kind), "table", qualifyName(node.Table))
 			case sql.DropColumn:
 				logRemoval(string(command.Kind), "table", qualifyName(node.Table), "column", command.Column.Name)
 			case sql.ModifyTTL:

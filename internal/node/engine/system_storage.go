@@ -108,7 +108,7 @@ func (e *Engine) defineParts() *query.VirtualTable {
 		stringColumn("partition_id", func(r row) string { return r.item.PartitionID }),
 		stringColumn("name", func(r row) string { return r.item.Name }),
 		flagColumn("active", func(r row) bool { return r.item.Active }),
-		uint64Column("rows", func(r row) uint64 { return r.item.RowCount }),
+		uint64Column("rows", func(r row) uint64 { return r.item.CountStoredRows() }),
 		uint64Column("bytes_on_disk", getSize),
 		uint64Column("bytes", getSize),
 		uint64Column("data_compressed_bytes", getSize),

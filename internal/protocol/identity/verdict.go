@@ -25,6 +25,9 @@ func DecideAt(state *manifest.Manifest, nowSeconds uint64, block manifest.Block,
 	if match.Refusal != 0 {
 		return manifest.Verdict{Kind: match.Refusal, HasOtherSeed: match.HasOtherSeed}, nil
 	}
+	if mayRepeatDeletedRows(state, block, match.Live) {
+		return manifest.Verdict{Kind: manifest.AmbiguousBlock}, nil
+	}
 	saved := manifest.ListWrittenPartitions(match.Live)
 	verdict := manifest.Verdict{Kind: compareRows(block, match.Live, saved), Generation: match.Generation, OriginID: match.OriginID}
 	switch verdict.Kind {
@@ -67,6 +70,14 @@ func findCountedRows(state *manifest.Manifest, block manifest.Block, attempts []
 	}
 	slices.Sort(partitions)
 	return slices.Compact(partitions), mayBeCounted
+}
+
+// mayRepeatDeletedRows reports whether block has no token, and can be a new insert of rows that a DELETE has removed from live.
+func mayRepeatDeletedRows(state *manifest.Manifest, block manifest.Block, live []manifest.BlockWrite) bool {
+	return state.DeletedAt != 0 && block.Window != manifest.Window{} && slices.ContainsFunc(live, func(write manifest.BlockWrite) bool {
+		isOlder := write.GetRange("").Min < state.DeletedAt || write.IsReplayed || write.IsReloaded
+		return isOlder && !block.Keys.HasOriginOf(write.Keys)
+	})
 }
 
 // matchUniqueID selects the records of a block whose ID belongs to one insert.

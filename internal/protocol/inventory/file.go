@@ -21,13 +21,14 @@ const (
 // File is a part file that has a place in a history. Its name holds all of these fields, so a directory
 // listing is enough to reconcile a replica with a manifest.
 type File struct {
-	_            struct{} `cbor:",toarray"`
 	Partition    string
 	Min, Max     uint64
 	Level        uint32
 	RowCount     uint64
 	AttemptIDSum uint64
 	Epoch        manifest.Epoch // Of the entry at index Max. It tells the branches of a forked history apart.
+	// DeleteVersion, if not 0, is a table version up to which the file lacks the rows of all deletes. It is no part of the identity.
+	DeleteVersion uint64
 }
 
 // GetFile returns the file that holds exactly part, an expected part of state.
@@ -62,25 +63,34 @@ func (f File) appendName(name []byte) []byte {
 	name = strconv.AppendUint(append(name, '_'), uint64(f.Level), 10)
 	name = strconv.AppendUint(append(name, '.'), f.RowCount, 10)
 	name = strconv.AppendUint(append(name, '_'), f.AttemptIDSum, 16)
-	return append(strconv.AppendUint(append(name, '_'), uint64(f.Epoch), 16), partSuffix...)
+	name = strconv.AppendUint(append(name, '_'), uint64(f.Epoch), 16)
+	if f.DeleteVersion != 0 {
+		name = strconv.AppendUint(append(name, '-'), f.DeleteVersion, 10)
+	}
+	return append(name, partSuffix...)
 }
 
 // ParseFileName is the inverse of File.FileName.
 func ParseFileName(name string) (File, bool) {
-	partition, values, isValid := parseName(name, partSuffix, [...]int{10, 10, 10, 10, 16, 16})
+	identity, deleteVersion := name, uint64(0)
+	if index := strings.LastIndexAny(name, "-_"); index >= 0 && name[index] == '-' {
+		deleteVersion, _ = strconv.ParseUint(strings.TrimSuffix(name[index+1:], partSuffix), 10, 64) // The result is compared with name.
+		identity = name[:index] + partSuffix
+	}
+	partition, values, isValid := parseName(identity, partSuffix, [...]int{10, 10, 10, 10, 16, 16})
 	if !isValid {
 		return File{}, false
 	}
 	file := File{
 		Partition: partition, Min: values[0], Max: values[1], Level: uint32(values[2]),
-		RowCount: values[3], AttemptIDSum: values[4], Epoch: manifest.Epoch(values[5]),
+		RowCount: values[3], AttemptIDSum: values[4], Epoch: manifest.Epoch(values[5]), DeleteVersion: deleteVersion,
 	}
 	return file, 0 < file.Min && file.Min <= file.Max && string(file.appendName(make([]byte, 0, usualNameBytes))) == name
 }
 
 // compareFiles orders the files of a partition so that a file precedes those that it contains.
 func compareFiles(a, b File) int {
-	return cmp.Or(cmp.Compare(a.Min, b.Min), cmp.Compare(b.Max, a.Max), cmp.Compare(b.Level, a.Level),
+	return cmp.Or(cmp.Compare(a.Min, b.Min), cmp.Compare(b.Max, a.Max), cmp.Compare(b.DeleteVersion, a.DeleteVersion), cmp.Compare(b.Level, a.Level),
 		cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.AttemptIDSum, b.AttemptIDSum), cmp.Compare(a.RowCount, b.RowCount))
 }
 

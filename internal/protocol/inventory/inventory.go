@@ -133,6 +133,14 @@ func (v *Inventory) RemoveFile(file File) bool {
 	return found
 }
 
+// SalvageFile gives up a file of the history that can no longer be read as it is. Its rows are fetched, and salvage deletes it
+// once two replicas have them.
+func (v *Inventory) SalvageFile(file File) {
+	if v.RemoveFile(file) {
+		v.actions.Salvage = append(v.actions.Salvage, file.FileName())
+	}
+}
+
 // AddStagedFile records a durable staged file.
 func (v *Inventory) AddStagedFile(staged StagedFile) {
 	local := v.ensurePartition(staged.Partition)

@@ -17,16 +17,18 @@ const (
 	AttachPartition
 	StopMerges
 	StartMerges
+	// DeleteRows marks the version of a schema.Delete of a statement. It changes no part.
+	DeleteRows
 )
 
 // IsKnown reports whether this release can apply the operation.
-func (o Operation) IsKnown() bool { return DropPartition <= o && o <= StartMerges }
+func (o Operation) IsKnown() bool { return DropPartition <= o && o <= DeleteRows }
 
 func (o Operation) String() string {
 	if !o.IsKnown() {
 		return "unknown operation"
 	}
-	return [...]string{"DROP", "DETACH", "ATTACH", "STOP MERGES", "START MERGES"}[o-DropPartition]
+	return [...]string{"DROP", "DETACH", "ATTACH", "STOP MERGES", "START MERGES", "DELETE"}[o-DropPartition]
 }
 
 // Change is the DDL between two versions of a table. It applies only to a manifest at PreviousVersion.
@@ -117,6 +119,10 @@ func (m *Manifest) applyChange(change *Change) (changed []string) {
 
 // applyOperation applies operation to the block numbers up to index, and returns the partitions that it changed.
 func (m *Manifest) applyOperation(operation Operation, partitionID string, index uint64) []string {
+	if operation == DeleteRows {
+		m.DeletedAt = index
+		return nil
+	}
 	changed := []string{partitionID}
 	if partitionID == "" {
 		changed = slices.Sorted(maps.Keys(m.Partitions))

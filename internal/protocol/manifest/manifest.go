@@ -133,6 +133,8 @@ type Summary struct {
 	HasAdoptedBatches bool `cbor:"71,keyasint,omitempty"`
 
 	Views ViewHistory `cbor:"100,keyasint,omitzero"`
+	// DeletedAt is the index of the last change with DeleteRows.
+	DeletedAt uint64 `cbor:"90,keyasint,omitempty"`
 }
 
 // New returns the manifest of an empty log.

@@ -33,6 +33,8 @@ type Table struct {
 	TTLReplacedAt uint64
 	// DetachedRows is of this shard's group at a version from OperationsAfter, or nil.
 	DetachedRows *DetachedRows
+	// Deletes holds every delete of the table, by ascending version.
+	Deletes []schema.Delete
 	// Shard is the number of this group's shard, by which it finds its segments in Streams.
 	Shard   int
 	Streams schema.StreamCatalog
@@ -59,7 +61,15 @@ type PartitionOperation struct {
 
 // AffectsRows reports whether the operation drops, detaches or attaches partition.
 func (o PartitionOperation) AffectsRows(partition string) bool {
-	return (o.Partition == "" || o.Partition == partition) && o.Kind != StopMerges && o.Kind != StartMerges
+	return (o.Partition == "" || o.Partition == partition) && o.Kind <= AttachPartition
+}
+
+// ChangesRows is AffectsRows, and is also true for a delete of some rows of partition.
+func (o PartitionOperation) ChangesRows(partition string) bool {
+	if o.Kind == DeleteRows {
+		o.Kind = DropPartition
+	}
+	return o.AffectsRows(partition)
 }
 
 // ListOperationsAfter returns the operations whose version is above version.

@@ -2,12 +2,12 @@ package manifest
 
 import "slices"
 
-// ChangesVisibility reports whether the entry can drop, void, detach or attach rows.
+// ChangesVisibility reports whether the entry can drop, delete, void, detach or attach rows.
 func (e *Entry) ChangesVisibility() bool {
 	if e.Change == nil {
 		return len(e.Drop)+len(e.Void) > 0
 	}
-	return len(e.Change.Detached)+len(e.Change.Expired) > 0 || slices.ContainsFunc(e.Change.Operations, func(o PartitionOperation) bool { return o.AffectsRows(o.Partition) })
+	return len(e.Change.Detached)+len(e.Change.Expired) > 0 || slices.ContainsFunc(e.Change.Operations, func(o PartitionOperation) bool { return o.ChangesRows(o.Partition) })
 }
 
 // HasSameVisibility reports whether it is certain that no entry since ancestor has dropped, voided, detached or attached rows.

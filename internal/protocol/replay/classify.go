@@ -38,6 +38,12 @@ func GetEvidence(group *replication.Group, formerName string, isOnlyStaged bool)
 	return Logged
 }
 
+// CanJudge reports whether a salvage can begin with file. Every replica can have given up such a file at the same time, and
+// still count as a holder of its rows. So it is judged only once this replica has them again, or they are voided.
+func CanJudge(group *replication.Group, file *File) bool {
+	return !file.LacksDelete || len(group.Inventory().ListGaps()) == 0
+}
+
 // Share is the rows of one insert in one partition.
 type Share struct {
 	Insert
@@ -262,6 +268,7 @@ func (h History) listShareDoubts(share Share, verdict manifest.Verdict) (reasons
 	addReason(Reappeared, h.WasDiscarded != nil && h.WasDiscarded(share))
 	addReason(Archive, h.MayBeArchive != nil && h.MayBeArchive(share.GetOriginalVersion()))
 	addReason(Uncounted, viewDoubt == Uncounted)
+	addReason(Deleted, file.LacksDelete)
 	addReason(Expired, doubt == manifest.MayHaveExpired)
 	addReason(Undated, doubt != manifest.MayHaveExpired && doubt != manifest.NoDoubt)
 	addReason(Retried, viewDoubt != Uncounted && slices.ContainsFunc(h.Table.ListOperationsAfter(share.TableVersion), canDropRetry))

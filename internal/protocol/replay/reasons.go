@@ -30,6 +30,7 @@ const (
 	Uncounted  Reason = "uncounted"
 	Archive    Reason = "archive"
 	Moved      Reason = "moved"
+	Deleted    Reason = "deleted"
 	Reappeared Reason = "reappeared"
 	Equal      Reason = "equal"
 	Conflict   Reason = "conflict"
@@ -49,9 +50,10 @@ var holdDescriptions = map[Reason]string{
 	Expired:    "its rows can have expired under an earlier TTL",
 	Undated:    "the catalog cannot tell whether its rows were dropped",
 	Counted:    "the materialized views of its table can have its rows already; if they have, replay it with --skip-views",
-	Uncounted:  "its rows were dropped from the table, but its materialized views lack them; a replay returns them to both",
+	Uncounted:  "a drop or a DELETE has followed it, but the materialized views of its table lack its rows; a replay returns all but the deleted ones to both",
 	Archive:    "it can be an archive of a materialized view, which can have counted the same inserts again since; compare the table with the source of the view",
 	Moved:      "its token has moved to an added shard, which can have its retry; a replay looks there first",
+	Deleted:    "it precedes a DELETE whose condition has been erased, so a replay can return deleted rows; repeat the DELETE afterwards",
 	Reappeared: "an operator has discarded another copy of it",
 	Equal:      "the table has an insert with the same values, which can be its retry; if there were two, send one again with a new token",
 	Conflict:   "the table has its token with other values, or only a part of it in other partitions; send the absent rows with a new token",

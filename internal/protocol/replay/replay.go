@@ -47,8 +47,10 @@ type File struct {
 	MaxIndex       uint64         // The last block number, or 0 if Name has none.
 	Epoch          manifest.Epoch // Of the entry at MaxIndex.
 	Evidence       Evidence
-	IsLateCommit   bool   // See the function of that name.
-	HoldReason     Reason // Under which salvage has kept the file before, if it has.
+	IsLateCommit   bool // See the function of that name.
+	// LacksDelete says that the file precedes a delete which a replay cannot apply. See deletion.ErrConditionErased.
+	LacksDelete bool
+	HoldReason  Reason // Under which salvage has kept the file before, if it has.
 }
 
 // GetVersion returns the highest table version among the inserts.

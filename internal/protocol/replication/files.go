@@ -19,6 +19,9 @@ func (g *Group) AddFile(file inventory.File) { g.inventory.AddFile(file) }
 // RemoveFile reports that file is gone or corrupt. It returns whether the replica was counting on it.
 func (g *Group) RemoveFile(file inventory.File) bool { return g.inventory.RemoveFile(file) }
 
+// SalvageFile reports that file precedes a delete whose condition is erased.
+func (g *Group) SalvageFile(file inventory.File) { g.inventory.SalvageFile(file) }
+
 // salvageState counts the files in the salvage directory.
 type salvageState struct {
 	pendingCount int

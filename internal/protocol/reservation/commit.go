@@ -59,9 +59,9 @@ func (r *reservation) checkParts(shard Shard, insert *manifest.Insert) *Refusal 
 	return nil
 }
 
-// isOutdated reports whether partition has been dropped, detached or attached since the reservation.
+// isOutdated reports whether partition has had a drop, delete, detach or attach since the reservation.
 func (r *reservation) isOutdated(partition string) bool {
-	return slices.ContainsFunc(r.laterOperations, func(o manifest.PartitionOperation) bool { return o.AffectsRows(partition) })
+	return slices.ContainsFunc(r.laterOperations, func(o manifest.PartitionOperation) bool { return o.ChangesRows(partition) })
 }
 
 // checkVerdicts repeats the deduplication.

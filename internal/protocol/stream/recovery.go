@@ -27,7 +27,7 @@ func FindPause(state *manifest.Manifest, table *manifest.Table) manifest.PauseCa
 // a forced restore can have given up entries since the last confirmed change. A producer would send their offsets again,
 // and so return rows that were removed on the abandoned branch.
 func PlanPause(state *manifest.Manifest, table *manifest.Table, change *manifest.Change, mayLackEntries bool) manifest.StreamPause {
-	affectsRows := func(operation manifest.PartitionOperation) bool { return operation.AffectsRows(operation.Partition) }
+	affectsRows := func(operation manifest.PartitionOperation) bool { return operation.ChangesRows(operation.Partition) }
 	switch {
 	case state.NeedsInspection():
 		return manifest.StreamPause{Cause: manifest.RebuiltFromParts, Version: table.Version}

@@ -37,6 +37,7 @@ type referencedPart struct {
 func (s *Store) CreateHandle(path string, file inventory.File) *part.File {
 	handle := s.Cache.NewIdentifiedFile(path, file.RowCount, file.Partition, file.AttemptIDSum)
 	handle.SetOverlay(s.packs)
+	handle.SetDeleteVersion(file.DeleteVersion)
 	return handle
 }
 

@@ -60,7 +60,7 @@ func (s *Store) CreatePartition(partitionID string, files []inventory.File) *Par
 // computeRowDigest hashes the identity that a merge of files would have. files is sorted, not empty, and of one partition.
 func computeRowDigest(files []inventory.File) uint64 {
 	merged := files[len(files)-1]
-	merged.Min, merged.Level = files[0].Min, 0
+	merged.Min, merged.Level, merged.DeleteVersion = files[0].Min, 0, 0
 	for _, file := range files[:len(files)-1] {
 		merged.RowCount += file.RowCount
 		merged.AttemptIDSum += file.AttemptIDSum

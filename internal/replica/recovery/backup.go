@@ -21,6 +21,8 @@ type BackupRequest struct {
 	LoadedPartitionIDs []string // Of InspectBackup and AttachBackup. Empty means all partitions.
 	// AllowsNewerRows is allow_non_empty_tables. It also loads detached rows, and those that equal a later insert without a token.
 	AllowsNewerRows bool
+	// AllowsDeletedRows is allow_deleted_rows.
+	AllowsDeletedRows bool
 	// CheckStatement fails if the client of the statement no longer waits for it. It is called after the backup is locked
 	// and the table is read. A request that arrives after its statement has ended therefore has no effect.
 	// Freeze and AttachBackup also call it as they make progress.

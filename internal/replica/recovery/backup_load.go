@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/protocol/reservation"
@@ -52,6 +53,8 @@ func (g *Backups) openLoad(ctx context.Context, request BackupRequest, directory
 	var table *manifest.Table
 	err = g.Group.WaitUntil(ctx, func() bool {
 		load.replayer, table = g.createReplayer(), g.Machine.GetTable()
+		// A backup is the remedy for a wrong TTL. Its rows expire again if the present one says so.
+		load.setDeletes(g.Group.CreateDeletes(func(d schema.Delete) bool { return d.Expiry == nil && !request.AllowsDeletedRows }))
 		return table != nil && table.Version >= request.TableVersion
 	})
 	if err != nil {
@@ -75,6 +78,9 @@ func (g *Backups) openLoad(ctx context.Context, request BackupRequest, directory
 		}
 		if summary, _ := r.handles[file].Summary(); summary.Shard != g.ID.Shard {
 			return nil, errcode.New(errcode.BadArguments, "%s belongs to shard %d, and this node to shard %d", file.Name, summary.Shard, g.ID.Shard)
+		}
+		if file.LacksDelete {
+			return nil, r.newErasedConditionError(file)
 		}
 		load.files = append(load.files, file)
 		r.droppedFiles[file] = file.GetVisibility(table) == manifest.Dropped || g.hasDropped(fileName)

@@ -45,6 +45,8 @@ type Group interface {
 	EnqueueDiskCall(call func())
 	// GetTable returns the applied schema, or nil. It runs under the mutex.
 	GetTable() (*schema.Table, Layout)
+	// CreateDeletes returns the selected deletes of that schema, or nil. It runs under the mutex.
+	CreateDeletes(isSelected func(schema.Delete) bool) *part.Deletes
 	OpenSnapshot(ctx context.Context, options part.ReadOptions) (*part.Snapshot, error)
 	// StartTask and RunTask run work that ends with the group, in a new goroutine or in the caller's.
 	StartTask(task func(context.Context))

@@ -36,6 +36,8 @@ type replayer struct {
 	handles         map[*replay.File]*part.File
 	role            reservation.Role
 	isCommanded     bool // An operator has asked for the pass.
+	deletes         *part.Deletes
+	erasedErrors    map[*part.File]error // The cause of each replay.File.LacksDelete.
 	// isWithheld, if not nil, can leave out an insert that the group lacks, or add to its SavedPartitions.
 	isWithheld func(replay.Batch, *shard.Selection) bool
 	// observeSaved, if not nil, gets each insert of a committed batch that has no conflict.
@@ -49,10 +51,12 @@ type replayer struct {
 // createReplayer runs under the mutex.
 func (g *groupClient) createReplayer() *replayer {
 	table, layout := g.Group.GetTable()
-	return &replayer{
-		group: g, table: table, handles: map[*replay.File]*part.File{},
+	r := &replayer{
+		group: g, table: table, handles: map[*replay.File]*part.File{}, erasedErrors: map[*part.File]error{},
 		mergeOptions: merge.Options{Table: table, Defaults: layout, Shard: g.ID.Shard, CreateScratchFile: g.Files.CreateScratchFile, Budget: g.MergeBudget},
 	}
+	r.setDeletes(g.Group.CreateDeletes(func(schema.Delete) bool { return true }))
+	return r
 }
 
 func (r *replayer) close() {
@@ -84,6 +88,9 @@ func (r *replayer) scanFile(ctx context.Context, path string) (*replay.File, err
 			file.ScannedVersion = max(file.ScannedVersion, insert.TableVersion)
 			return nil
 		})
+	}
+	if err == nil {
+		err = r.checkDeletes(ctx, file)
 	}
 	return file, err
 }

@@ -28,6 +28,7 @@ var ProbeMethod = peer.NewStreamMethod[string]("group.probe")
 var errAmbiguousRetry = errcode.New(errcode.IncorrectData, "equal rows are saved already, except in partitions that were dropped or lost since, "+
 	"and it is unknown whether their deduplication window has ended, "+
 	"because of a change of the leader, a forced restore, a salvage, a load of a backup, or refused repeats of the insert; "+
+	"or a DELETE can have removed some of them; "+
 	"nothing was stored now: if this is a new insert and not a retry, give it an insert_deduplication_token")
 
 // ReportRefusal tries to log a manifest.RefusalPeriod of id in group, even if ctx has ended. The next refusal repeats a failed report.

@@ -160,40 +160,76 @@ func (l *Layout) ComputeExpiry(rows *column.Block) (int64, error) {
 
 // HasExpiredRow reports whether one of rows, which are parallel to GetTTLColumns, has expired at the Unix time nowSeconds.
 func (l *Layout) HasExpiredRow(rows *column.Block, nowSeconds int64) (bool, error) {
+	expired, err := l.SelectExpiredRows(rows, nowSeconds)
+	return len(expired) > 0, err
+}
+
+// SelectExpiredRows returns the indexes of those of rows, which are parallel to GetTTLColumns, that have expired at the Unix time
+// nowSeconds. A row for which the TTL fails has not.
+func (l *Layout) SelectExpiredRows(rows *column.Block, nowSeconds int64) ([]uint32, error) {
 	if l.ttl.program == nil {
-		return false, nil
+		return nil, nil
 	}
-	times, overflowError := l.ttl.program.Evaluate(l.expandTTLInputs(rows))
-	for rowIndex := range rows.RowCount {
-		if overflowError == nil {
-			if expiry := column.GetValues[int64](times)[rowIndex]; expiry == 0 || expiry > nowSeconds {
-				continue
-			}
-		}
-		if expiry, err := l.ComputeExpiry(rows.Slice(rowIndex, rowIndex+1)); err != nil || expiry <= nowSeconds {
-			return err == nil, err
+	times, err := l.ttl.program.Evaluate(l.expandTTLInputs(rows))
+	if err != nil {
+		return l.appendExpiredRows(nil, rows, column.FillSequence(nil, rows.RowCount), nowSeconds)
+	}
+	var candidates []uint32
+	for row, expiry := range column.GetValues[int64](times) {
+		if expiry != 0 && expiry <= nowSeconds {
+			candidates = append(candidates, uint32(row))
 		}
 	}
-	return false, nil
+	if len(l.ttl.checkedDefaults) == 0 {
+		return candidates, nil
+	}
+	return l.appendExpiredRows(nil, rows, candidates, nowSeconds)
+}
+
+// appendExpiredRows bisects candidates, because ComputeExpiry judges its rows together.
+func (l *Layout) appendExpiredRows(expired []uint32, rows *column.Block, candidates []uint32, nowSeconds int64) ([]uint32, error) {
+	if len(candidates) == 0 {
+		return expired, nil
+	}
+	switch expiry, err := l.ComputeExpiry(rows.Gather(candidates)); {
+	case err == nil && expiry <= nowSeconds:
+		return append(expired, candidates...), nil
+	case len(candidates) == 1 && errcode.Is(err, errcode.MemoryLimitExceeded):
+		return nil, err
+	case len(candidates) == 1:
+		return expired, nil
+	}
+	expired, err := l.appendExpiredRows(expired, rows, candidates[:len(candidates)/2], nowSeconds)
+	if err != nil {
+		return nil, err
+	}
+	return l.appendExpiredRows(expired, rows, candidates[len(candidates)/2:], nowSeconds)
+}
+
+// CompileExpiryFilter returns a condition on GetTTLColumns that is true for each row which has expired at the Unix time nowSeconds,
+// and for some that overflow. It is nil if no row expires.
+func (l *Layout) CompileExpiryFilter(nowSeconds int64) (*expr.Program, error) {
+	if l.ttl.program == nil {
+		return nil, nil
+	}
+	condition := sql.And(sql.NewCall("lessOrEquals", l.ttl.expression, &sql.Literal{Value: nowSeconds}),
+		sql.NewCall("notEquals", l.ttl.expression, &sql.Literal{Value: uint64(0)}))
+	fields := column.MapSlice(l.ttl.inputs, func(input int) column.Field { return l.fields[input] })
+	return expr.CompileFilter(condition, fields, expr.Options{FunctionVersion: l.table.GetTTLFunctionVersion()})
 }
 
 // AnalyzeExpiry reports whether some rows can have expired at the Unix time nowSeconds, and whether all must have. minimums and
 // maximums are parallel to GetTTLColumns. Each has one row that bounds values without NULL, or is nil for an unknown range.
 func (l *Layout) AnalyzeExpiry(minimums, maximums []column.Vector, nowSeconds int64) (mayBeExpired, isExpired bool) {
-	if l.ttl.program == nil {
-		return false, false
+	program, err := l.CompileExpiryFilter(nowSeconds)
+	if program == nil || err != nil {
+		return err != nil, false
 	}
-	ranges := make([]expr.Range, len(l.fields))
-	for position, input := range l.ttl.inputs {
-		if minimums[position] != nil {
-			ranges[input] = expr.Range{Minimums: minimums[position], Maximums: maximums[position], HasNulls: []uint8{0}}
+	ranges := make([]expr.Range, len(minimums))
+	for position, minimum := range minimums {
+		if minimum != nil {
+			ranges[position] = expr.Range{Minimums: minimum, Maximums: maximums[position], HasNulls: []uint8{0}}
 		}
-	}
-	condition := sql.And(sql.NewCall("lessOrEquals", l.ttl.expression, &sql.Literal{Value: nowSeconds}),
-		sql.NewCall("notEquals", l.ttl.expression, &sql.Literal{Value: uint64(0)}))
-	program, err := expr.CompileFilter(condition, l.fields, expr.Options{FunctionVersion: l.table.GetTTLFunctionVersion()})
-	if err != nil {
-		return true, false
 	}
 	verdict := program.NewRangeAnalyzer().Analyze(ranges, 1)[0]
 	// If monotonic steps overflow for neither bound, they overflow for no value between them.

@@ -69,6 +69,7 @@ type Settings struct {
 	DescribeCompactOutput       bool
 	DescribeIncludeSubcolumns   bool
 	CheckQuerySingleValueResult bool
+	AllowDeletedRows            bool
 	MutationsSync               int
 	BackupRowCount              string // Empty if it is not set.
 	AllowNonEmptyTables         bool

@@ -185,6 +185,15 @@ func (e *Executor) GetMemoryUsage() int64 { return e.memory.GetUsedBytes() }
 
 // execute plans request and calls use, within the limits of the request.
 func (e *Executor) execute(ctx context.Context, request Request, use func(context.Context, *execution, *plan.Statement) error) (Statistics, error) {
+	return e.executeWithAnalysis(ctx, request, func(ctx context.Context, x *execution, options plan.Options) (*plan.Statement, error) {
+		return plan.Analyze(ctx, request.Select, x, options)
+	}, use)
+}
+
+// executeWithAnalysis is execute with analyze in place of plan.Analyze.
+func (e *Executor) executeWithAnalysis(ctx context.Context, request Request, analyze func(context.Context, *execution, plan.Options) (*plan.Statement, error),
+	use func(context.Context, *execution, *plan.Statement) error,
+) (Statistics, error) {
 	for _, setting := range request.Select.Settings {
 		if err := request.Settings.Set(setting.Name, setting.Value); err != nil {
 			return Statistics{}, err
@@ -199,7 +208,7 @@ func (e *Executor) execute(ctx context.Context, request Request, use func(contex
 	x, err := e.runWithRestarts(ctx, request, func(ctx context.Context, x *execution) error {
 		options := plan.Options{ClusterName: e.config.Topology.ClusterName, Settings: request.Settings, Parameters: request.Parameters}
 		options.CheckUnscopedRead, options.Archive, options.NeedsOnlyTypes = request.CheckUnscopedRead, request.Archive, request.needsOnlyTypes
-		statement, err := plan.Analyze(ctx, request.Select, x, options)
+		statement, err := analyze(ctx, x, options)
 		if err != nil {
 			return err
 		}

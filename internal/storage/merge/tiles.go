@@ -120,7 +120,9 @@ func getLanes(vector column.Vector) column.FixedWidth {
 
 // openColumn returns a column of the current segment for the writer: one tile at a time if possible, or else whole.
 func (m *merger) openColumn(stored schema.Column) (column.Vector, error) {
-	if m.options.KeepInsert != nil || len(m.permutation) <= tileRows || len(m.sources) > maximumTiledSources {
+	// The tiles of a string column share all values of the sources' dictionaries, also those of the rows that another segment omits.
+	hasDeletedValues := m.hasDeletedRows && !isFixedWidth(stored.Type)
+	if m.omitsRows || hasDeletedValues || len(m.permutation) <= tileRows || len(m.sources) > maximumTiledSources {
 		return m.loadColumn(stored)
 	}
 	spans := m.spans

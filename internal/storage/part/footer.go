@@ -108,8 +108,11 @@ type footer struct {
 	streamNames    []string // Of the insert records.
 }
 
-// streamNamesTag begins the optional last field of a footer. Only a part with batches of streams has it.
-const streamNamesTag = 'S'
+// These tags begin the optional last fields of a footer, in this order.
+const (
+	deletedRowsTag = 'D' // Only a part that lacks rows of its inserts has it.
+	streamNamesTag = 'S' // Only a part with batches of streams has it.
+)
 
 // sectionList holds byte strings in one allocation.
 type sectionList = column.Strings
@@ -129,7 +132,7 @@ func (s source) readSections(cursor *codec.Cursor, count int) sectionList {
 }
 
 func (f *footer) measureMemory() int {
-	const fixedBytes, segmentEntryBytes, stringHeaderBytes = 344, 40, 16
+	const fixedBytes, segmentEntryBytes, stringHeaderBytes = 352, 40, 16
 	nameBytes := 0
 	for _, name := range f.streamNames {
 		nameBytes += stringHeaderBytes + len(name)
@@ -158,6 +161,9 @@ func appendFooter(buffer []byte, f *footer, schemaData []byte, ranges [][]byte) 
 	}
 	for _, encoded := range ranges {
 		buffer = codec.AppendPrefixed(buffer, encoded)
+	}
+	if summary.DeletedRowCount > 0 {
+		buffer = binary.AppendUvarint(append(buffer, deletedRowsTag), summary.DeletedRowCount)
 	}
 	if len(f.streamNames) > 0 {
 		buffer = codec.AppendCount(append(buffer, streamNamesTag), len(f.streamNames))
@@ -195,6 +201,10 @@ func (s source) parseFooter(cursor *codec.Cursor, offset int64, version uint64) 
 		cursor.Fail("blocks end at offset %d, expected %d", position, offset)
 	}
 	f.ranges = s.readSections(cursor, len(f.schema.columns))
+	if next := *cursor; next.Len() > 0 && next.ReadUint8() == deletedRowsTag {
+		f.summary.DeletedRowCount = next.ReadUvarint()
+		f.summary.RowCount, *cursor = f.summary.RowCount+f.summary.DeletedRowCount, next
+	}
 	if cursor.Len() > 0 {
 		if tag := cursor.ReadUint8(); tag != streamNamesTag {
 			return nil, fmt.Errorf("%w: a field with tag %d follows the known fields", ErrUnsupportedVersion, tag)

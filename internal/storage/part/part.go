@@ -74,19 +74,23 @@ type Identity struct {
 
 // Summary is the content of a part's footer.
 type Summary struct {
-	TableUUID    string
-	TableVersion uint64
-	Shard        int
-	PartitionID  string
-	Partition    string
-	RowCount     uint64
-	InsertCount  uint64
-	AttemptIDSum uint64 // Wrapping sum of the inserts' attempt IDs. Equal on all replicas.
-	SizeBytes    uint64
+	TableUUID       string
+	TableVersion    uint64
+	Shard           int
+	PartitionID     string
+	Partition       string
+	RowCount        uint64 // Of the inserts, of which the file lacks DeletedRowCount.
+	DeletedRowCount uint64
+	InsertCount     uint64
+	AttemptIDSum    uint64 // Wrapping sum of the inserts' attempt IDs. Equal on all replicas.
+	SizeBytes       uint64
 	// UncompressedBytes is the size of the values in memory.
 	UncompressedBytes uint64
 	Checksum          uint64 // Covers every byte of the file. Replicas that merged separately can differ.
 }
+
+// GetStoredRowCount returns the rows of the segments.
+func (s Summary) GetStoredRowCount() uint64 { return s.RowCount - s.DeletedRowCount }
 
 // Compression selects the encodings. It changes the bytes of a part, never its rows.
 type Compression = codec.Compression

@@ -122,6 +122,8 @@ type Snapshot struct {
 	Index, RowDigest uint64
 	// ReleasePartition, if not nil, releases the files of Partitions[index] before the others. It is idempotent.
 	ReleasePartition func(index int)
+	// Deletes has the rows that the files still store, and that a reader must omit.
+	Deletes *Deletes
 	// SelectInserts, if not nil, restricts the snapshot to some inserts. It returns a flag for each insert of a file, nil for
 	// all, or an empty list for none.
 	SelectInserts func(*File) ([]bool, error)

@@ -185,14 +185,17 @@ func Describe(w io.Writer, r io.ReaderAt, size int64) error {
 	printLine("shard\t%d", summary.Shard)
 	printLine("partition\t%q, ID %s", summary.Partition, summary.PartitionID)
 	printLine("sort key\t%s", strings.Join(keyNames, ", "))
-	printLine("rows\t%d in %d segments and %d granules", summary.RowCount, len(f.segments), granuleCount)
+	printLine("rows\t%d in %d segments and %d granules", summary.GetStoredRowCount(), len(f.segments), granuleCount)
+	if summary.DeletedRowCount > 0 {
+		printLine("deleted rows\t%d", summary.DeletedRowCount)
+	}
 	printLine("bytes\t%d, uncompressed %d", summary.SizeBytes, summary.UncompressedBytes)
 	printLine("digest\t%016x", summary.AttemptIDSum)
 	printLine("checksum\t%016x, all blocks verified", summary.Checksum)
 	printLine("\nID\tcolumn\ttype\tbytes\tbytes per row")
 	for index, stored := range f.schema.columns {
 		printLine("%d\t%s\t%s\t%d\t%.2f", stored.ID, stored.Name, stored.Type, columnBytes[index],
-			float64(columnBytes[index])/float64(max(summary.RowCount, 1)))
+			float64(columnBytes[index])/float64(max(summary.GetStoredRowCount(), 1)))
 	}
 	printLine("\nblock ID\tcontent hash\tdigest\trows\tpartitions")
 	err = s.scanInserts(f, func(insert Insert) error {

@@ -107,6 +107,8 @@ func findColumnUser(table *schema.Table, target schema.Column) string {
 		return "TTL"
 	case table.Replacing != nil && target.ID != 0 && (target.ID == table.Replacing.VersionID || target.ID == table.Replacing.IsDeletedID):
 		return "the engine"
+	case isReadByPendingDelete(table, target.ID):
+		return "a delete that system.mutations lists as unfinished"
 	}
 	for _, other := range table.Columns {
 		if other.ID != target.ID && MentionsColumn(target.Name, other.Expression) {

@@ -140,7 +140,7 @@ func (p *planner) requireArchives() error {
 		table := p.state.FindTableByUUID(uuid).Definition
 		var removedIDs []string
 		for _, operation := range p.change.Operations[uuid] {
-			if operation.Kind == manifest.DropPartition || operation.Kind == manifest.DetachPartition {
+			if operation.Kind == manifest.DropPartition || operation.Kind == manifest.DetachPartition || operation.Kind == manifest.DeleteRows {
 				removedIDs = append(removedIDs, operation.Partition)
 			}
 			for _, rollup := range table.Rollups { // POPULATE covers only the rows that were attached.

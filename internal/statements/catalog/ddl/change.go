@@ -43,7 +43,8 @@ type Change struct {
 	Streams       *StreamChange                            `json:"streams,omitempty"`
 	Archive       *ArchiveStep                             `json:"archive,omitempty"`
 	// Nodes is appended to State.Nodes.
-	Nodes []membership.Record `json:"nodes,omitempty"`
+	Nodes  []membership.Record `json:"nodes,omitempty"`
+	Delete *DeleteChange       `json:"delete,omitempty"`
 	// ExpiredRows and ReloadedRows have no effect. Only release 76083bc writes them.
 	ExpiredRows  json.RawMessage `json:"expired_rows,omitempty"`
 	ReloadedRows json.RawMessage `json:"reloaded_rows,omitempty"`
@@ -109,11 +110,11 @@ func DecodeJSON(data []byte, value any) error {
 	return nil
 }
 
-// RemovesRows reports whether c drops a table, or drops or detaches a partition.
+// RemovesRows reports whether c drops a table, deletes rows, or drops or detaches a partition.
 func (c *Change) RemovesRows() bool {
 	for _, operations := range c.Operations {
 		for _, operation := range operations {
-			if operation.Kind == manifest.DropPartition || operation.Kind == manifest.DetachPartition {
+			if operation.Kind == manifest.DropPartition || operation.Kind == manifest.DetachPartition || operation.Kind == manifest.DeleteRows {
 				return true
 			}
 		}
@@ -122,7 +123,7 @@ func (c *Change) RemovesRows() bool {
 }
 
 // Apply returns the state after changes, each of which was planned on the state before it. The result appends to the
-// arrays of Table.Operations, so all calls on one state must continue the same history.
+// arrays of Table.Operations and Table.Deletes, so all calls on one state must continue the same history.
 func (s *State) Apply(changes ...*Change) *State {
 	next := &State{
 		Version: s.Version + uint64(len(changes)), databases: maps.Clone(s.databases), tables: maps.Clone(s.tables),
@@ -152,6 +153,7 @@ func (s *State) applyChange(change *Change) {
 			updated.DetachedRows, updated.Definition.Streams = previous.DetachedRows, previous.Definition.Streams
 			updated.Definition.SkippedColumnIDs = previous.Definition.SkippedColumnIDs // The entries of format 2 lack them.
 			updated.ForeignVersions, updated.TTLReplacedAt = previous.ForeignVersions, previous.TTLReplacedAt
+			updated.Deletes = previous.Deletes
 			if before, after := previous.Definition, updated.Definition; before.TTL != "" && (before.TTL != after.TTL || before.TTLFunctionVersion != after.TTLFunctionVersion) {
 				updated.TTLReplacedAt = after.Version
 			}
@@ -186,6 +188,9 @@ func (s *State) applyChange(change *Change) {
 	}
 	if change.Archive != nil {
 		s.applyArchiveStep(change.Archive)
+	}
+	if change.Delete != nil {
+		s.updateTable(change.Delete.TableUUID, func(table *Table) { table.applyDeleteChange(change.Delete) })
 	}
 	if record := change.DetachedRows; record != nil {
 		s.updateTable(record.TableUUID, func(table *Table) { table.setDetachedRows(record) })

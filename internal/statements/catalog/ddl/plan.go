@@ -73,6 +73,10 @@ func Plan(state *State, request Request) (Entry, error) {
 	switch statement := p.Statement.(type) {
 	case *ArchiveStep:
 		err = p.planArchiveStep(statement)
+	case *DeleteRows:
+		err = p.deleteRows(statement)
+	case *FinishDeletes:
+		p.finishDeletes(statement)
 	case *sql.CreateDatabase:
 		err = p.createDatabase(statement)
 	case *sql.DropDatabase:

@@ -71,6 +71,8 @@ func (p *planner) listRemovalTargets() (names []sql.TableName) {
 		if p.replaced != nil {
 			names = append(names, GetName(p.replaced.Definition))
 		}
+	case *DeleteRows:
+		names = append(names, statement.Table)
 	case *sql.Truncate:
 		names = append(names, statement.Table)
 	case *sql.AlterTable:

@@ -44,6 +44,8 @@ type Table struct {
 	// Operations holds every partition operation after the version OperationsAfter, in order. A Change adds to them separately.
 	Operations      []manifest.PartitionOperation `json:"-"`
 	OperationsAfter uint64                        `json:"operations_after,omitempty"`
+	// Deletes holds every delete, in order. A Change adds to them separately.
+	Deletes []schema.Delete `json:"-"`
 	// ReservedVersion bounds the versions that a group can have logged under format 1. New versions are above it.
 	ReservedVersion uint64 `json:"reserved_version,omitempty"`
 	// IsTTLSuspended holds from a forced generation until MODIFY TTL or REMOVE TTL.
@@ -82,7 +84,7 @@ func (t *Table) IsGroupNew(shard int) bool {
 func (t *Table) BuildGroupTable(shard int) *manifest.Table {
 	return &manifest.Table{
 		Version: t.Definition.Version, FenceVersion: t.Definition.FenceVersion, Definition: encodeJSON(t.Definition),
-		Operations: slices.Clip(t.Operations), OperationsAfter: t.OperationsAfter,
+		Operations: slices.Clip(t.Operations), OperationsAfter: t.OperationsAfter, Deletes: slices.Clip(t.Deletes),
 		IsStarted: t.IsStarted(shard), IsTTLSuspended: t.IsTTLSuspended, GenerationIDs: t.GenerationIDs,
 		ForeignVersions: t.ForeignVersions, TTLReplacedAt: t.TTLReplacedAt,
 		DetachedRows: t.DetachedRows[shard], Shard: shard, Streams: t.Definition.GetStreamCatalog(), Views: describeViews(t.Definition),

@@ -19,6 +19,21 @@ func (p prefix) add(rowCount, digest uint64) prefix {
 	return prefix{p.rowCount + rowCount, p.digest + digest}
 }
 
+// listPrefixes returns the prefix before each of files, and after the last. It ends before a file that can store a deleted row.
+// The deleted rows of an insert only grow, so their count identifies them.
+func listPrefixes(files []*part.File, deletes *part.Deletes) []prefix {
+	const deletedRowFactor = 0x9e3779b97f4a7c15
+	ends := make([]prefix, 1, len(files)+1)
+	for index, file := range files {
+		storedCount, err := deletes.CountStoredRows(file)
+		if isApplied, _ := deletes.IsApplied(file); !isApplied || err != nil { // The scan of the file reports its damage.
+			break
+		}
+		ends = append(ends, ends[index].add(file.RowCount(), file.GetAttemptIDSum()+(file.RowCount()-storedCount)*deletedRowFactor))
+	}
+	return ends
+}
+
 // span is the states of the rows of a partition between two prefixes. A group can be in several of its files.
 type span struct {
 	start, end prefix

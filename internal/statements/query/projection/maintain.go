@@ -32,6 +32,8 @@ const (
 	failureBackoff       = 30 * time.Second
 )
 
+var errIncomplete = errcode.New(errcode.AllReplicasAreStale, "a part awaits a delete, or is unreadable")
+
 // schedule decides when a partition is built.
 type schedule struct {
 	source               *part.Partition // The version at the last round.
@@ -111,11 +113,11 @@ func (s *Store) buildCache(ctx context.Context, c *cache, isForced bool) (isPend
 		if c.schedules[partition.ID] = timing; timing.source != partition {
 			timing.source, timing.changeTime = partition, time.Now()
 		}
-		if isForced || timing.failure == nil || time.Since(timing.failTime) > failureBackoff {
+		if isForced || timing.failure == nil || errors.Is(timing.failure, errIncomplete) || time.Since(timing.failTime) > failureBackoff {
 			var hasWork bool
 			hasWork, timing.failure = s.buildPartition(ctx, c, snapshot, partition, isForced || time.Since(timing.changeTime) > idleDuration)
 			isPending, timing.failTime = isPending || hasWork, time.Now()
-			if timing.failure != nil && ctx.Err() == nil {
+			if timing.failure != nil && !errors.Is(timing.failure, errIncomplete) && ctx.Err() == nil {
 				s.config.Logger.Warn("build a projection", "table", table.Name.String(), "projection", c.projection.Name, "partition", partition.ID, "error", timing.failure)
 			}
 		}
@@ -130,7 +132,10 @@ func (s *Store) buildCache(ctx context.Context, c *cache, isForced bool) (isPend
 func (s *Store) buildPartition(ctx context.Context, c *cache, snapshot *part.Snapshot, partition *part.Partition, isIdle bool) (isPending bool, err error) {
 	acquired := s.acquireChain(c, partition.ID)
 	defer s.releaseSpans(acquired.spans)
-	d := *acquired.divide(partition)
+	d := *acquired.divide(snapshot, partition)
+	if !d.isComplete() { // The spans match again once a delete has found that it does not affect their files.
+		return false, errIncomplete
+	}
 	spans := slices.Clip(acquired.spans[:d.spanCount])
 	if d.spanCount < len(acquired.spans) {
 		s.replaceChain(c, partition.ID, spans)
@@ -142,7 +147,7 @@ func (s *Store) buildPartition(ctx context.Context, c *cache, snapshot *part.Sna
 	if d.uncovered != nil {
 		firstIndex, fileCount := len(partition.Files)-len(d.uncovered.Files), 0
 		for ; fileCount < len(partition.Files) && (fileCount <= firstIndex || name.end.rowCount < name.start.rowCount+maximumSpanRows); fileCount++ {
-			name.end = name.end.add(partition.Files[fileCount].RowCount(), partition.Files[fileCount].GetAttemptIDSum())
+			name.end = d.ends[fileCount+1]
 		}
 		if !isIdle && name.end.rowCount-name.start.rowCount < minimumSpanRows && fileCount-firstIndex < minimumSpanFiles {
 			return false, nil
@@ -214,7 +219,7 @@ func (s *Store) GetStatus(projectionID string, snapshot *part.Snapshot) (status 
 		for _, file := range partition.Files {
 			status.UncoveredRowCount += file.RowCount()
 		}
-		for _, matching := range acquired.spans[:acquired.divide(partition).spanCount] {
+		for _, matching := range acquired.spans[:acquired.divide(snapshot, partition).spanCount] {
 			status.UncoveredRowCount -= matching.end.rowCount - matching.start.rowCount
 			for _, file := range matching.listFilesWithRows() {
 				summary, _ := file.Summary() // A query reports the damage.

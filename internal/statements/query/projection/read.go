@@ -12,6 +12,9 @@ import (
 type division struct {
 	source    *part.Partition
 	spanCount int
+	// ends is the result of listPrefixes after the deletes up to deleteVersion.
+	ends          []prefix
+	deleteVersion uint64
 	// Each of these is nil if it would have no file.
 	states, covered, uncovered *part.Partition
 	// sharedFile, if not nil, is in both covered and uncovered, because a merge has joined them. isCovered has a flag for each of its inserts.
@@ -20,20 +23,17 @@ type division struct {
 }
 
 // divide returns the division of source at the last span that ends at one of its prefixes.
-func (c *chain) divide(source *part.Partition) *division {
+func (c *chain) divide(snapshot *part.Snapshot, source *part.Partition) *division {
+	deleteVersion := snapshot.Table.Deletes.GetLastVersion()
 	intactCount := slices.IndexFunc(c.spans, func(s *span) bool { return s.isCorrupt.Load() })
 	if intactCount < 0 {
 		intactCount = len(c.spans)
 	}
-	if d := c.lastDivision.Load(); d != nil && d.source == source && d.spanCount <= intactCount {
+	if d := c.lastDivision.Load(); d != nil && d.source == source && d.deleteVersion == deleteVersion && d.spanCount <= intactCount {
 		return d
 	}
-	ends := make([]prefix, len(source.Files)+1)
-	for index, file := range source.Files {
-		ends[index+1] = ends[index].add(file.RowCount(), file.GetAttemptIDSum())
-	}
-	d := &division{source: source, spanCount: intactCount}
-	for d.spanCount > 0 && !d.divideFiles(ends, c.spans[d.spanCount-1].end) {
+	d := &division{source: source, spanCount: intactCount, ends: listPrefixes(source.Files, snapshot.Deletes), deleteVersion: deleteVersion}
+	for d.spanCount > 0 && !d.divideFiles(c.spans[d.spanCount-1].end) {
 		d.spanCount--
 	}
 	var stateFiles []*part.File
@@ -44,9 +44,14 @@ func (c *chain) divide(source *part.Partition) *division {
 	if d.spanCount == 0 {
 		d.uncovered = source
 	}
-	c.lastDivision.Store(d)
+	if d.isComplete() {
+		c.lastDivision.Store(d)
+	}
 	return d
 }
+
+// isComplete reports whether every file of the source has a prefix.
+func (d *division) isComplete() bool { return len(d.ends) > len(d.source.Files) }
 
 // newStatePartition returns nil if there are no files. They are few, so their exact ranges serve as the first bounds of a scan.
 func newStatePartition(id string, files []*part.File) *part.Partition {
@@ -61,9 +66,9 @@ func newStatePartition(id string, files []*part.File) *part.Partition {
 	return states
 }
 
-// divideFiles divides the source at end, if that is one of its prefixes. ends has the prefix before each file, and after the last.
-func (d *division) divideFiles(ends []prefix, end prefix) bool {
-	files := d.source.Files
+// divideFiles divides the source at end, if that is one of its prefixes.
+func (d *division) divideFiles(end prefix) bool {
+	files, ends := d.source.Files, d.ends
 	index := slices.IndexFunc(ends, func(p prefix) bool { return p.rowCount >= end.rowCount })
 	if index < 0 {
 		return false
@@ -71,6 +76,10 @@ func (d *division) divideFiles(ends []prefix, end prefix) bool {
 	if ends[index] == end {
 		d.covered, d.uncovered = selectFiles(d.source, files[:index]), selectFiles(d.source, files[index:])
 		return true
+	}
+	// A file does not say to which inserts its deleted rows belonged.
+	if ends[index] != ends[index-1].add(files[index-1].RowCount(), files[index-1].GetAttemptIDSum()) {
+		return false
 	}
 	var isCovered, isUncovered []bool
 	reached := ends[index-1]
@@ -123,7 +132,7 @@ func (s *Store) OpenRead(projectionID string, snapshot *part.Snapshot) *Read {
 	var divisions []*division
 	for _, partition := range snapshot.Partitions {
 		acquired := s.acquireChain(c, partition.ID)
-		spans, divisions = append(spans, acquired.spans...), append(divisions, acquired.divide(partition))
+		spans, divisions = append(spans, acquired.spans...), append(divisions, acquired.divide(snapshot, partition))
 	}
 	read := &Read{
 		States:    s.newStateSnapshot(c, spans),
@@ -152,7 +161,7 @@ func (s *Store) newStateSnapshot(c *cache, spans []*span) *part.Snapshot {
 
 // selectRows returns a snapshot with one side of each division. getSide also returns the flags of that side for the shared file.
 func selectRows(source *part.Snapshot, divisions []*division, getSide func(*division) (*part.Partition, []bool)) *part.Snapshot {
-	result := &part.Snapshot{Table: source.Table, Stale: source.Stale, ReportCorrupt: source.ReportCorrupt}
+	result := &part.Snapshot{Table: source.Table, Stale: source.Stale, Deletes: source.Deletes, ReportCorrupt: source.ReportCorrupt}
 	flagsByFile := map[*part.File][]bool{}
 	for _, d := range divisions {
 		if partition, flags := getSide(d); partition != nil {

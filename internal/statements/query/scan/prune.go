@@ -33,7 +33,7 @@ func (w *worker) prune(getRanges statistics, count int, undecided conditionSet) 
 			if err != nil {
 				return nil, err
 			}
-			w.ranges[input] = convertRanges(ranges)
+			w.ranges[input] = ConvertRanges(ranges)
 		}
 		if w.analyzers[index] == nil {
 			w.analyzers[index] = w.conditions[index].program.NewRangeAnalyzer()
@@ -50,7 +50,8 @@ func (w *worker) prune(getRanges statistics, count int, undecided conditionSet) 
 	return selected, nil
 }
 
-func convertRanges(ranges part.Ranges) expr.Range {
+// ConvertRanges returns ranges in the form that an expr.RangeAnalyzer takes.
+func ConvertRanges(ranges part.Ranges) expr.Range {
 	result := expr.Range{Minimums: ranges.Minimum, Maximums: ranges.Maximum, HasNulls: make([]uint8, len(ranges.Flags))}
 	var isUnbounded []uint8
 	for row, flags := range ranges.Flags {

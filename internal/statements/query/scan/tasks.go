@@ -21,6 +21,8 @@ type task struct {
 	shared        *sharedVerdicts // Optional, with granules.
 	// isInsertSelected, if not nil, has a flag for each insert of file.
 	isInsertSelected []bool
+	// deletes is the filter of file, or with granules that of segment.
+	deletes *part.RowFilter
 	// undecided holds the conditions that the statistics have not proved true.
 	undecided conditionSet
 }

@@ -36,6 +36,7 @@ type worker struct {
 	ranges     []expr.Range // For each column.
 
 	granule      granuleReader
+	deleteReader *part.Reader // Nil until used. It has its own buffers.
 	passed       []uint32
 	literalFlags []uint8
 	result       column.Block
@@ -75,6 +76,10 @@ func (w *worker) runTask(ctx context.Context, next *task) error {
 		if hasRows, err := w.selectInserts(next); !hasRows {
 			return err
 		}
+		var err error
+		if next.deletes, err = w.Snapshot.Deletes.OpenFilter(ctx, next.file); err != nil {
+			return err
+		}
 	}
 	t := *next
 	switch {
@@ -82,8 +87,12 @@ func (w *worker) runTask(ctx context.Context, next *task) error {
 		return w.splitPartition(t)
 	case t.granules != nil:
 		return w.readGranules(ctx, t)
-	case t.segmentNumber == 0 && t.undecided == 0 && len(w.output) == 0 && t.isInsertSelected == nil:
-		return w.emitCount(ctx, t.file.RowCount())
+	case t.segmentNumber == 0 && t.undecided == 0 && len(w.output) == 0 && t.isInsertSelected == nil && t.deletes == nil:
+		rowCount, err := w.Snapshot.Deletes.CountStoredRows(t.file)
+		if err != nil {
+			return err
+		}
+		return w.emitCount(ctx, rowCount)
 	case t.segmentNumber == 0:
 		return w.splitFile(t)
 	}
@@ -111,7 +120,7 @@ func (w *worker) splitFile(t task) error {
 	}
 	selected, err := w.selectRanges(t.file.GetSegmentRanges, segmentCount, t.undecided)
 	for _, segment := range selected {
-		w.subtasks = append(w.subtasks, task{file: t.file, segmentNumber: segment.index + 1, undecided: segment.undecided})
+		w.subtasks = append(w.subtasks, task{file: t.file, segmentNumber: segment.index + 1, undecided: segment.undecided, deletes: t.deletes})
 	}
 	return err
 }
@@ -125,9 +134,13 @@ func (w *worker) splitSegment(t task) error {
 	if err != nil {
 		return err
 	}
+	deletes, err := t.deletes.OpenSegment(segment, t.segmentNumber-1)
+	if err != nil {
+		return err
+	}
 	shared, err := w.evaluateShared(segment, selected)
 	for granules := range slices.Chunk(selected, taskGranuleCount) {
-		w.subtasks = append(w.subtasks, task{file: t.file, segment: segment, granules: granules, shared: shared})
+		w.subtasks = append(w.subtasks, task{file: t.file, segment: segment, granules: granules, shared: shared, deletes: deletes})
 	}
 	return err
 }
@@ -187,7 +200,13 @@ func (w *worker) readGranule(undecided conditionSet, t task) error {
 		if err := w.keepInserts(t.file, t.isInsertSelected); err != nil || w.granule.block.RowCount == 0 {
 			return err
 		}
-	} else if shared := t.shared; shared != nil && undecided.getFirst() == shared.condition {
+	}
+	// No condition of the query may fail on a deleted row.
+	hasDeletedRows, err := w.removeDeletedRows(t.deletes)
+	if err != nil || w.granule.block.RowCount == 0 {
+		return err
+	}
+	if shared := t.shared; shared != nil && t.isInsertSelected == nil && !hasDeletedRows && undecided.getFirst() == shared.condition {
 		if err := w.applyShared(shared); err != nil {
 			return err
 		}

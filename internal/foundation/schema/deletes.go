@@ -1,0 +1,42 @@
+package schema
+
+// Delete removes the rows that satisfy a condition from the inserts with a lower table version. It needs cluster format version 4.
+// Package protocol/deletion has its rules.
+type Delete struct {
+	Version     uint64 `json:"version"`
+	PartitionID string `json:"partition_id,omitempty"` // Empty means all partitions.
+	// ConditionID names the file that holds the condition of a DELETE, so that the catalog has none of its values. It is empty with Expiry.
+	ConditionID string     `json:"condition_id,omitempty"`
+	Expiry      *Expiry    `json:"expiry,omitempty"`
+	ColumnIDs   []ColumnID `json:"column_ids,omitempty"` // The columns that the condition reads.
+	UnixTime    int64      `json:"unix_time"`            // Of the statement. With Expiry, the rows have expired at this time.
+}
+
+// Expiry is the condition of a Delete that the TTL has started.
+type Expiry struct {
+	TTL             string `json:"ttl"`
+	FunctionVersion int    `json:"function_version"`
+	// EndVersion, if not 0, spares the inserts from this version on, because a materialized view derives its rows from them.
+	EndVersion uint64 `json:"end_version,omitempty"`
+}
+
+// Deletes is the state of the deletes of a table.
+type Deletes struct {
+	// FinishedVersion is that of the last delete that every replica has applied to its files, or 0.
+	FinishedVersion uint64 `json:"finished_version,omitempty"`
+	// Pending holds the later ones, by ascending version.
+	Pending []Delete `json:"pending,omitempty"`
+}
+
+// GetLastVersion returns the version of the last delete, or 0.
+func (d Deletes) GetLastVersion() uint64 {
+	if len(d.Pending) == 0 {
+		return d.FinishedVersion
+	}
+	return d.Pending[len(d.Pending)-1].Version
+}
+
+// MayHaveDeletedRows reports whether a part can store fewer rows than were inserted. A forced generation can have given up a delete.
+func (t *Table) MayHaveDeletedRows() bool {
+	return t.Deletes.GetLastVersion() != 0 || len(t.SkippedColumnIDs) > 0
+}

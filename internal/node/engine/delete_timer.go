@@ -1,0 +1,74 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+)
+
+const (
+	deleteCheckInterval = time.Second
+	// deleteAttemptTimeout ends a wait, so that its error names the slow nodes. Their work continues.
+	deleteAttemptTimeout = 30 * time.Second
+)
+
+// deleteFailure says why this node's last attempt to finish the deletes of a table has failed.
+type deleteFailure struct {
+	message string
+	time    time.Time
+}
+
+// RunDeletes finishes the deletes that no statement waits for, until ctx ends. That needs every node, so the first one suffices.
+// The others ask it what it waits for.
+func (e *Engine) RunDeletes(ctx context.Context) {
+	var running sync.Map // Has the UUID of each table with an attempt.
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	for wait.Sleep(ctx, deleteCheckInterval) {
+		for _, table := range e.config.Catalog.ListTables() {
+			if table.Deletes.Pending == nil {
+				e.deleteFailures.Delete(table.UUID)
+			} else if _, isRunning := running.LoadOrStore(table.UUID, nil); !isRunning {
+				attempts.Go(func() {
+					defer running.Delete(table.UUID)
+					if err := e.attemptFinish(ctx, table); err != nil {
+						e.deleteFailures.Store(table.UUID, deleteFailure{err.Error(), time.Now()})
+						wait.Sleep(ctx, 2*deleteCheckInterval)
+					}
+				})
+			}
+		}
+	}
+}
+
+func (e *Engine) attemptFinish(ctx context.Context, table *schema.Table) error {
+	ctx, cancel := context.WithTimeout(ctx, deleteAttemptTimeout)
+	defer cancel()
+	first := e.config.Topology.GetReplicas(1)[0]
+	if first.Name == e.node.Name {
+		return e.finishDeletes(ctx, table)
+	}
+	cause, err := deleteFailureMethod.Call(ctx, e.config.PeerClient, first.Name, &table.UUID)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%s: %w", describeNode(first), err)
+	case *cause != "":
+		return errors.New(*cause)
+	}
+	return nil
+}
+
+// deleteFailureMethod answers with the deleteFailure of a table, or the empty string.
+var deleteFailureMethod = peer.NewMethod[string, string]("engine.deleteFailure")
+
+func (e *Engine) handleDeleteFailure(_ context.Context, tableUUID *string) (*string, error) {
+	stored, _ := e.deleteFailures.Load(*tableUUID)
+	cause, _ := stored.(deleteFailure)
+	return &cause.message, nil
+}

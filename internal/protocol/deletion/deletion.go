@@ -1,0 +1,72 @@
+// Package deletion decides which deletes a file lacks, and which rows they remove. It performs no I/O.
+//
+// There is one rule. A delete removes the matching rows of the inserts with a lower table version, and each file has an *applied
+// version*, up to which it lacks such rows already. Whatever reads the rows of a file, be it a scan, a merge, a salvage or the load of a
+// backup, applies the later deletes first. If one of their conditions is no longer known, it does not read the file.
+//
+// No log entry names a deleted row, and a part keeps its identity and its insert records. So the result is the same on every branch of
+// a forked history, and a retry stays a duplicate. journal/row-deletes.md has the alternatives.
+package deletion
+
+import (
+	"errors"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+var (
+	// ErrCatalogBehind says that only a newer copy of the catalog lists the finished deletes.
+	ErrCatalogBehind = errors.New("the catalog of this node lacks a finished delete")
+	// ErrConditionErased says that a file precedes a finished delete whose condition no replica has kept.
+	ErrConditionErased = errors.New("the file precedes a finished DELETE whose condition has been erased")
+)
+
+// ListUnapplied returns the deletes, up to the last of logged, that a file with appliedVersion lacks. catalog can be nil.
+func ListUnapplied(logged schema.Deletes, catalog *manifest.Table, appliedVersion uint64) ([]schema.Delete, error) {
+	candidates := logged.Pending
+	if appliedVersion < logged.FinishedVersion {
+		if catalog == nil || !slices.ContainsFunc(catalog.Deletes, func(d schema.Delete) bool { return d.Version == logged.FinishedVersion }) {
+			return nil, ErrCatalogBehind
+		}
+		candidates = catalog.Deletes
+	}
+	var unapplied []schema.Delete
+	for _, d := range candidates {
+		if appliedVersion < d.Version && d.Version <= logged.GetLastVersion() {
+			unapplied = AppendDelete(unapplied, d)
+		}
+	}
+	return unapplied, nil
+}
+
+// AppendDelete returns deletes and added, without the expiries that added includes. It does not modify deletes.
+func AppendDelete(deletes []schema.Delete, added schema.Delete) []schema.Delete {
+	if added.Expiry == nil {
+		return append(slices.Clip(deletes), added)
+	}
+	return append(slices.DeleteFunc(slices.Clone(deletes), func(d schema.Delete) bool {
+		return d.Expiry != nil && d.Expiry.TTL == added.Expiry.TTL && d.Expiry.FunctionVersion == added.Expiry.FunctionVersion &&
+			d.UnixTime <= added.UnixTime && GetEndVersion(d) <= GetEndVersion(added) && (added.PartitionID == "" || added.PartitionID == d.PartitionID)
+	}), added)
+}
+
+// GetEndVersion returns the table version from which inserts keep their rows despite d.
+func GetEndVersion(d schema.Delete) uint64 {
+	if d.Expiry != nil && d.Expiry.EndVersion != 0 {
+		return d.Expiry.EndVersion
+	}
+	return d.Version
+}
+
+// AffectsPartition reports whether d can remove rows of a partition.
+func AffectsPartition(d schema.Delete, partitionID string) bool {
+	return d.PartitionID == "" || d.PartitionID == partitionID
+}
+
+// IsConditionNeeded reports whether a replica keeps the condition of d. retainedVersion is the lowest applied version among
+// its files that a salvage or a load can still return to the table.
+func IsConditionNeeded(d schema.Delete, state schema.Deletes, retainedVersion uint64) bool {
+	return d.Version > min(state.FinishedVersion, retainedVersion)
+}

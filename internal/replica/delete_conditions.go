@@ -1,0 +1,238 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/deletion"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/conditionstore"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// This file finds, shares and erases the conditions of deletes. Package deletion has the rule for their use.
+
+const (
+	// conditionsDirectory is in the directory of a table.
+	conditionsDirectory  = "deletes"
+	conditionCallTimeout = 5 * time.Second
+	// ConditionLifetime is how long a condition is kept although the catalog has no DELETE for it. The statement must end well before.
+	ConditionLifetime = 30 * time.Minute
+)
+
+// conditionRequest has Content to store it, and otherwise asks for the condition with ID.
+type conditionRequest struct {
+	Table   string
+	ID      string
+	Content []byte
+}
+
+// conditionMethod answers with the content, which is empty if the replica lacks it.
+var conditionMethod = peer.NewMethod[conditionRequest, []byte]("replica.condition")
+
+// conditionCache holds the compiled conditions of a group, by the version of their deletes.
+type conditionCache struct {
+	files    conditionstore.Store
+	compiled sync.Map // conditionKey to part.RowCondition.
+	loads    singleflight.Group
+}
+
+type conditionKey struct {
+	version uint64
+	id      string
+}
+
+func (h *Host) handleCondition(ctx context.Context, request *conditionRequest) (content *[]byte, err error) {
+	g, err := h.getGroup(request.Table)
+	if err != nil {
+		return nil, err
+	}
+	content = new([]byte)
+	return content, g.tasks.run(ctx, func(context.Context) (err error) {
+		if request.Content != nil {
+			return g.conditions.files.Write(request.Content)
+		}
+		*content, err = g.conditions.files.Read(request.ID)
+		return err
+	})
+}
+
+// StoreCondition returns the ID of content once two replicas of each shard of table have it. The others fetch it when they need it.
+func (h *Host) StoreCondition(ctx context.Context, table *schema.Table, content []byte) (string, error) {
+	const maximumBytesInFlight = 256 << 20
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	request := &conditionRequest{Table: table.UUID, Content: content}
+	errs := wait.RunAll(max(maximumBytesInFlight/topology.ReplicaCount/len(content), 1), table.ShardCount, func(index int) error {
+		results := make(chan error, topology.ReplicaCount)
+		for _, node := range h.config.Topology.GetReplicas(index + 1) {
+			go func() {
+				_, err := conditionMethod.Call(ctx, h.config.PeerClient, node.Name, request)
+				results <- err
+			}()
+		}
+		first, second := <-results, <-results
+		if err := cmp.Or(first, second); err != nil && (first != nil && second != nil || <-results != nil) {
+			return errcode.New(errcode.TableIsReadOnly, "nothing was deleted, because fewer than two replicas of shard %d have stored the condition: %v", index+1, err)
+		}
+		return nil
+	})
+	return conditionstore.ComputeID(content), cmp.Or(errs...)
+}
+
+// createDeletes returns the deletes of the files for a reader with table, or nil. It runs under the mutex.
+func (g *group) createDeletes(table *schema.Table) *part.Deletes {
+	return g.createSelectedDeletes(table, func(schema.Delete) bool { return true })
+}
+
+// createSelectedDeletes is createDeletes without some deletes. Together with deletion.ErrConditionErased, List returns the known ones.
+func (g *group) createSelectedDeletes(table *schema.Table, isSelected func(schema.Delete) bool) *part.Deletes {
+	if table == nil || !table.MayHaveDeletedRows() {
+		return nil
+	}
+	catalog := g.machine.GetTable()
+	list := func(ctx context.Context, file *part.File, appliedVersion uint64) (deletes []part.Delete, result error) {
+		if appliedVersion < table.Deletes.FinishedVersion && cmp.Or(g.deletes.lastFailure.Load(), &failure{}).count == 0 {
+			g.deletes.requestPass() // A pass that has failed is repeated anyway, after a delay.
+		}
+		summary, err := file.Summary()
+		if err != nil {
+			return nil, err
+		}
+		unapplied, err := deletion.ListUnapplied(table.Deletes, catalog, appliedVersion)
+		if err != nil {
+			return nil, errcode.New(errcode.AllReplicasAreStale, "replica %s cannot read %s: %w", g.host.node.Name, file.Path(), err)
+		}
+		for _, d := range unapplied {
+			if !isSelected(d) || !deletion.AffectsPartition(d, summary.PartitionID) {
+				continue
+			}
+			switch condition, err := g.loadCondition(ctx, table, d); {
+			case errors.Is(err, deletion.ErrConditionErased) && d.Expiry != nil: // Its column is dropped, so its TTL is gone too.
+			case errors.Is(err, deletion.ErrConditionErased):
+				result = errcode.New(errcode.AllReplicasAreStale, "%s: %w (of %s)", file.Path(), err, time.Unix(d.UnixTime, 0).UTC().Format(time.DateTime))
+			case err != nil:
+				return nil, errcode.New(errcode.AllReplicasAreStale, "replica %s lacks the condition of the delete at version %d: %w", g.host.node.Name, d.Version, err)
+			default:
+				deletes = append(deletes, part.Delete{EndVersion: deletion.GetEndVersion(d), Condition: condition})
+			}
+		}
+		return deletes, result
+	}
+	return &part.Deletes{Version: table.Deletes.GetLastVersion(), List: list}
+}
+
+func (g *group) loadCondition(ctx context.Context, table *schema.Table, d schema.Delete) (part.RowCondition, error) {
+	if slices.ContainsFunc(d.ColumnIDs, func(id schema.ColumnID) bool { return table.FindColumnByID(id) == nil }) {
+		return nil, deletion.ErrConditionErased
+	}
+	key := conditionKey{d.Version, d.ConditionID}
+	if cached, isCached := g.conditions.compiled.Load(key); isCached {
+		return cached.(part.RowCondition), nil
+	}
+	select {
+	case result := <-g.conditions.loads.DoChan(fmt.Sprint(key), func() (condition any, err error) {
+		err = g.tasks.run(context.WithoutCancel(ctx), func(ctx context.Context) (err error) {
+			var content []byte
+			if d.Expiry == nil {
+				content, err = g.findCondition(ctx, d.ConditionID, d.Version <= table.Deletes.FinishedVersion)
+			}
+			if err == nil {
+				condition, err = g.host.config.CompileDelete(table, d, content)
+			}
+			return err
+		})
+		if err == nil {
+			g.conditions.compiled.Store(key, condition)
+		}
+		return condition, err
+	}):
+		condition, _ := result.Val.(part.RowCondition)
+		return condition, result.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// findCondition reads a condition, or fetches and stores it. That of an unfinished delete is in every shard.
+func (g *group) findCondition(ctx context.Context, id string, isFinished bool) ([]byte, error) {
+	h := g.host
+	content, lastError := g.conditions.files.Read(id)
+	if content != nil {
+		return content, nil
+	}
+	nodes := h.config.Topology.GetReplicas(h.node.Shard)
+	candidates := nodes[:]
+	if !isFinished {
+		candidates = slices.Concat(candidates, h.config.Topology.ListNodes())
+	}
+	for _, node := range candidates[:min(len(candidates), 4*topology.ReplicaCount)] {
+		if node.Name == h.node.Name {
+			continue
+		}
+		callContext, cancel := context.WithTimeout(ctx, conditionCallTimeout)
+		response, err := conditionMethod.Call(callContext, h.config.PeerClient, node.Name, &conditionRequest{Table: g.id.Table, ID: id})
+		if cancel(); err != nil {
+			lastError = fmt.Errorf("ask node %s: %w", node.Name, err)
+		} else if conditionstore.ComputeID(*response) == id {
+			g.files.LogFailure("store the condition of a delete", g.conditions.files.Write(*response))
+			return *response, nil
+		}
+	}
+	if isFinished {
+		return nil, cmp.Or(lastError, deletion.ErrConditionErased)
+	}
+	return nil, cmp.Or(lastError, errors.New("no other node has it"))
+}
+
+// eraseConditions removes the conditions that deletion.IsConditionNeeded gives up, and those of statements that have failed.
+func (g *group) eraseConditions(ctx context.Context) error {
+	var catalog *manifest.Table
+	if g.readState(func() { catalog = g.machine.GetTable() }); catalog == nil {
+		return nil
+	}
+	var retainedError error
+	getState := sync.OnceValue(func() schema.Deletes {
+		var definition struct {
+			Deletes schema.Deletes `json:"deletes"`
+		}
+		_ = json.Unmarshal(catalog.Definition, &definition) // Without it, every condition is needed.
+		return definition.Deletes
+	})
+	getRetainedVersion := sync.OnceValue(func() (version uint64) {
+		version, retainedError = g.findRetainedVersion(getState().FinishedVersion)
+		return version
+	})
+	isConfirmed := sync.OnceValue(func() bool {
+		confirmed, err := g.host.confirmTable(ctx, g.id.Table)
+		return err == nil && confirmed.Version == catalog.Version
+	})
+	g.conditions.compiled.Range(func(key, _ any) bool {
+		if key.(conditionKey).version <= getState().FinishedVersion {
+			g.conditions.compiled.Delete(key)
+		}
+		return true
+	})
+	err := g.conditions.files.RemoveUnneeded(func(id string, age time.Duration) bool {
+		for _, d := range slices.Backward(catalog.Deletes) {
+			if d.ConditionID == id {
+				return d.Version > getState().FinishedVersion || deletion.IsConditionNeeded(d, getState(), getRetainedVersion())
+			}
+		}
+		return age < ConditionLifetime || !isConfirmed()
+	})
+	return errors.Join(err, retainedError)
+}

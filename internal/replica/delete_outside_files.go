@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"math"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// outsideFile is a part file that no delete rewrites: one of a backup, or one that the replica has set aside.
+type outsideFile struct {
+	path           string
+	appliedVersion uint64
+	canReturn      bool // A salvage or a load can write its rows to the table.
+}
+
+// outsideFiles caches the applied versions of those files, by path.
+type outsideFiles struct {
+	mutex    sync.Mutex
+	versions map[string]uint64
+}
+
+// listOutsideFiles omits the files that are no readable parts. After another error, it takes a file to precede every delete.
+func (g *group) listOutsideFiles() (files []outsideFile, err error) {
+	cache := &g.deletes.outsideFiles
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	stored, err := g.backups.ListStoredFiles()
+	versions := make(map[string]uint64, len(stored))
+	for _, file := range stored {
+		version, isCached := cache.versions[file.Path]
+		var readError error
+		if !isCached {
+			handle := g.files.CreateHandle(file.Path, file.Identity)
+			version, readError = handle.GetAppliedVersion(math.MaxUint64)
+			g.files.LogFailure("close a part", handle.Close())
+		}
+		if readError == nil {
+			versions[file.Path] = version
+		}
+		if !errors.Is(readError, fs.ErrNotExist) && !part.IsDamagedContent(readError) {
+			files = append(files, outsideFile{path: file.Path, appliedVersion: version, canReturn: file.CanReturn})
+		}
+	}
+	cache.versions = versions
+	return files, err
+}
+
+// findRetainedVersion returns the retainedVersion of deletion.IsConditionNeeded, up to limit. It is 0 after an error.
+func (g *group) findRetainedVersion(limit uint64) (uint64, error) {
+	files, err := g.listOutsideFiles()
+	if err != nil {
+		return 0, err
+	}
+	for _, file := range files {
+		if file.canReturn {
+			limit = min(limit, file.appliedVersion)
+		}
+	}
+	return limit, nil
+}
+
+// DeleteStatus is the progress of one delete on this node.
+type DeleteStatus struct {
+	schema.Delete
+	IsFinished bool
+	Condition  []byte   // Nil once the delete is finished.
+	PartNames  []string // Of the parts to which it is not applied yet.
+	// OlderFileCount counts the files of backups, and those that are set aside, which can have its rows. OlderPath is one of them.
+	OlderFileCount int
+	OlderPath      string
+	Failure        string // Of the last pass, while it is unfinished.
+	FailureTime    time.Time
+}
+
+// ListDeletes describes deletes, of which those up to finishedVersion are finished.
+func (h *Host) ListDeletes(tableUUID string, deletes []schema.Delete, finishedVersion uint64) (statuses []DeleteStatus) {
+	g := h.findGroup(tableUUID)
+	if g == nil || len(deletes) == 0 {
+		return nil
+	}
+	var outdated []outdatedFile
+	var listError error
+	if lastVersion := deletes[len(deletes)-1].Version; lastVersion > finishedVersion {
+		outdated, listError = g.listOutdatedFiles(lastVersion)
+	}
+	outside, outsideError := g.listOutsideFiles()
+	slices.SortFunc(outside, func(a, b outsideFile) int { return cmp.Compare(a.appliedVersion, b.appliedVersion) })
+	lastFailure := cmp.Or(g.deletes.lastFailure.Load(), &failure{})
+	if err := cmp.Or(listError, outsideError); err != nil {
+		lastFailure = new(failure{}.record(err))
+	}
+	for _, d := range deletes {
+		status := DeleteStatus{Delete: d, IsFinished: d.Version <= finishedVersion}
+		if status.OlderFileCount = sort.Search(len(outside), func(index int) bool { return outside[index].appliedVersion >= d.Version }); status.OlderFileCount > 0 {
+			status.OlderPath = outside[0].path
+		}
+		if !status.IsFinished {
+			status.Condition, _ = g.conditions.files.Read(d.ConditionID) // The command then lacks its text.
+			status.Failure, status.FailureTime = lastFailure.message, lastFailure.time
+			for _, file := range outdated {
+				if file.appliedVersion < d.Version {
+					status.PartNames = append(status.PartNames, file.PartName())
+				}
+			}
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}

@@ -1,0 +1,291 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/deletion"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/storage/merge"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// This file applies the deletes of a table to the files of one replica. The log has no entry for that: a file with a deleted row is
+// rewritten, any other is linked, and both get a name with the version of the last delete, which the inventory prefers.
+
+const (
+	deleteRetryDelay = 2 * time.Second
+	// conditionCheckInterval is how often the conditions that a backup or a failed statement has left are examined.
+	conditionCheckInterval = 10 * time.Second
+	// maxLinkedFiles share one sync of the parts directory.
+	maxLinkedFiles = 256
+)
+
+// deleteWorker is the state of runDeletes.
+type deleteWorker struct {
+	wakeup    chan struct{}
+	isPassDue atomic.Bool
+	// requests delivers channels, each of which receives the result of a pass that starts afterwards.
+	requests     chan chan error
+	lastFailure  atomic.Pointer[failure]
+	outsideFiles outsideFiles
+}
+
+func (w *deleteWorker) requestPass() {
+	if !w.isPassDue.Swap(true) {
+		wait.Wake(w.wakeup)
+	}
+}
+
+// runDeletes makes a pass after each new delete, after the start, and when a reader has met a file that precedes a finished one.
+func (g *group) runDeletes(ctx context.Context) {
+	w, passedVersion := &g.deletes, uint64(0)
+	ticker := time.NewTicker(conditionCheckInterval)
+	defer ticker.Stop()
+	var retry <-chan time.Time // Set after a failure.
+	for {
+		var result chan error
+		select {
+		case <-ctx.Done():
+			return
+		case <-retry:
+		case <-w.wakeup:
+		case <-ticker.C: // A fetch can have brought a file that lacks an unfinished delete.
+			if table, _ := g.getTable(); table != nil && table.Deletes.Pending != nil {
+				w.isPassDue.Store(true)
+			}
+		case result = <-w.requests:
+		}
+		var err error
+		if version := g.getLastDeleteVersion(); w.isPassDue.Swap(false) || version != passedVersion || result != nil || retry != nil {
+			if err = g.applyDeletes(ctx, version); err == nil {
+				passedVersion = version
+			}
+			w.lastFailure.Store(new(failure{}.record(err)))
+		}
+		g.files.LogFailure("erase the conditions of finished deletes", g.eraseConditions(ctx))
+		if result != nil {
+			result <- err
+		}
+		if retry = nil; err != nil {
+			retry = time.After(deleteRetryDelay)
+		}
+	}
+}
+
+func (g *group) getLastDeleteVersion() (version uint64) {
+	if table, _ := g.getTable(); table != nil {
+		return table.Deletes.GetLastVersion()
+	}
+	return 0
+}
+
+// outdatedFile is a served file that lacks a delete.
+type outdatedFile struct {
+	inventory.File
+	appliedVersion uint64
+}
+
+// listOutdatedFiles returns the files whose applied version is below version, also those of detached partitions.
+func (g *group) listOutdatedFiles(version uint64) (outdated []outdatedFile, result error) {
+	var files []inventory.File
+	var handles []*part.File
+	g.runLocked(func() {
+		for _, id := range g.machine.Inventory().ListPartitions() {
+			served, _ := g.machine.Inventory().GetServed(id)
+			for _, file := range served {
+				if file.DeleteVersion < version {
+					files = append(files, file)
+				}
+			}
+		}
+		handles = g.files.Pin(files)
+	})
+	defer g.files.Unpin(files)
+	for index, handle := range handles {
+		appliedVersion, err := handle.GetAppliedVersion(version)
+		if errors.Is(err, part.ErrCorrupt) {
+			g.reportCorrupt(handle, err)
+		}
+		if result = cmp.Or(result, err); err == nil && appliedVersion < version {
+			outdated = append(outdated, outdatedFile{files[index], appliedVersion})
+		}
+	}
+	return outdated, result
+}
+
+// applyDeletes returns once no served file lacks a delete up to version. Unaffected files come first, because each outdated
+// file slows scans. A failure of one file does not keep the others waiting.
+func (g *group) applyDeletes(ctx context.Context, version uint64) error {
+	for version != 0 {
+		outdated, listError := g.listOutdatedFiles(version)
+		if outdated == nil {
+			return listError
+		}
+		var affected []inventory.File
+		for chunk := range slices.Chunk(outdated, maxLinkedFiles) {
+			remaining, err := g.linkUnaffectedFiles(ctx, chunk)
+			affected, listError = append(affected, remaining...), cmp.Or(listError, err)
+		}
+		errs := wait.RunAll(cap(g.host.deleteSlots), len(affected), func(index int) error { return g.removeDeletedRows(ctx, affected[index]) })
+		if err := cmp.Or(listError, cmp.Or(errs...), ctx.Err()); err != nil {
+			return err
+		}
+		if wait.Sleep(ctx, removalPollInterval); g.getLastDeleteVersion() < version { // A fork has returned to an earlier definition.
+			return errcode.New(errcode.AllReplicasAreStale, "replica %s has not logged the delete at version %d", g.host.node.Name, version)
+		}
+	}
+	return nil
+}
+
+// linkUnaffectedFiles gives the files without a deleted row their new name, and returns the others.
+func (g *group) linkUnaffectedFiles(ctx context.Context, outdated []outdatedFile) (affected []inventory.File, result error) {
+	var files []inventory.File
+	var handles []*part.File
+	var options merge.Options
+	g.runLocked(func() {
+		options = g.createMergeOptions()
+		for _, file := range outdated {
+			if options.Deletes != nil && g.isServed(file.File) {
+				files = append(files, file.File)
+			}
+		}
+		handles = g.files.Pin(files)
+	})
+	defer g.files.Unpin(files)
+	paths := make([]string, len(files))
+	errs := wait.RunAll(cap(g.host.deleteSlots), len(files), func(index int) error {
+		worker, hasDeletedRow := scheduler.Default.NewTask(scheduler.Merge, time.Now()).NewWorker(), false
+		err := options.Deletes.VisitDeletedRows(ctx, part.NewReader(options.Table, options.Defaults), handles[index],
+			func() error { return worker.Acquire(ctx) }, func(uint64) bool { hasDeletedRow = true; return false })
+		if worker.Release(); err != nil || hasDeletedRow {
+			return g.reportUnreadable(files[index], handles[index], err)
+		}
+		paths[index] = g.files.CreateTemporaryPath()
+		return g.files.FS.Link(handles[index].Path(), paths[index])
+	})
+	var linkedPaths []string
+	var linked []inventory.File
+	for index, file := range files {
+		switch result = cmp.Or(result, errs[index]); {
+		case errs[index] != nil:
+		case paths[index] == "":
+			affected = append(affected, file)
+		default:
+			file.DeleteVersion = max(file.DeleteVersion, options.Deletes.Version)
+			linkedPaths, linked = append(linkedPaths, paths[index]), append(linked, file)
+		}
+	}
+	if linked != nil {
+		result = cmp.Or(g.publishFiles(ctx, linkedPaths, linked), result)
+	}
+	return affected, result
+}
+
+// reportUnreadable stops the use of a file that err shows to be corrupt, or to precede an erased condition. It returns err.
+func (g *group) reportUnreadable(file inventory.File, handle *part.File, err error) error {
+	if errors.Is(err, part.ErrCorrupt) {
+		g.reportCorrupt(handle, err)
+	} else if errors.Is(err, deletion.ErrConditionErased) {
+		g.enqueueEvent(func() { g.machine.SalvageFile(file) })
+	}
+	return err
+}
+
+func (g *group) removeDeletedRows(ctx context.Context, file inventory.File) error {
+	select {
+	case g.host.deleteSlots <- struct{}{}:
+		defer func() { <-g.host.deleteSlots }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return g.rewriteFile(ctx, file, "a delete leaves its rows", func(target *inventory.File, table *schema.Table) {
+		target.DeleteVersion = max(target.DeleteVersion, table.Deletes.GetLastVersion())
+	})
+}
+
+// checkFetchedFile fails for a file that precedes an erased condition. It would go from replica to replica.
+func (g *group) checkFetchedFile(ctx context.Context, file inventory.File, handle *part.File, table *schema.Table, deletes *part.Deletes) error {
+	if deletes == nil {
+		return nil
+	}
+	appliedVersion, err := handle.GetAppliedVersion(table.Deletes.FinishedVersion)
+	if err == nil && appliedVersion < table.Deletes.FinishedVersion {
+		_, err = deletes.List(ctx, handle, appliedVersion)
+	}
+	return g.reportUnreadable(file, handle, err)
+}
+
+// WaitForDeletes returns once this replica has every saved insert, and no file in its parts directory has a row of the deletes up
+// to version. It then has also erased the conditions that its catalog gives up.
+func (h *Host) WaitForDeletes(ctx context.Context, tableUUID string, version uint64) error {
+	g, err := h.getGroup(tableUUID)
+	if err == nil {
+		err = h.Sync(ctx, tableUUID)
+	}
+	if err != nil {
+		return err
+	}
+	return g.tasks.run(ctx, func(ctx context.Context) error {
+		if g.getLastDeleteVersion() < version {
+			return errcode.New(errcode.AllReplicasAreStale, "replica %s has not logged the delete at version %d", h.node.Name, version)
+		}
+		for start := time.Now(); g.hasTransferFromBefore(start, version); {
+			if !wait.Sleep(ctx, removalPollInterval) {
+				return ctx.Err()
+			}
+		}
+		if err := g.waitForDeletePass(ctx); err != nil {
+			return err
+		}
+		return g.waitForReplacedFiles(ctx, "")
+	})
+}
+
+// hasTransferFromBefore reports whether a fetch from before start, or a merge from before the delete at version, can still publish its rows.
+func (g *group) hasTransferFromBefore(start time.Time, version uint64) (isRunning bool) {
+	g.runLocked(func() {
+		for _, running := range g.activities.fetches {
+			isRunning = isRunning || running.startedAt.Before(start)
+		}
+		for _, running := range g.activities.merges {
+			isRunning = isRunning || running.deleteVersion < version
+		}
+	})
+	return isRunning
+}
+
+func (g *group) waitForDeletePass(ctx context.Context) error {
+	result := make(chan error, 1)
+	select {
+	case g.deletes.requests <- result:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// EraseConditions erases the conditions of the finished deletes, once this replica has a catalog of at least tableVersion.
+func (h *Host) EraseConditions(ctx context.Context, tableUUID string, tableVersion uint64) error {
+	g, err := h.getGroup(tableUUID)
+	if err != nil {
+		return err
+	}
+	if err := g.waitForState(ctx, func() bool { return g.machine.GetTable() != nil && g.machine.GetTable().Version >= tableVersion }); err != nil {
+		return err
+	}
+	return g.tasks.run(ctx, g.eraseConditions)
+}

@@ -1,0 +1,92 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"syscall"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/deletion"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/replay"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// StoredFile is a part file of the table outside the parts directory.
+type StoredFile struct {
+	Path     string
+	Identity inventory.File // What its name says.
+	// CanReturn says that a salvage or a load can write its rows to the table.
+	CanReturn bool
+}
+
+// ListStoredFiles returns the files that await salvage, the detached ones, and those of the backups.
+func (g *Backups) ListStoredFiles() (files []StoredFile, result error) {
+	list := func(path string) []string {
+		names, err := g.FS.List(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
+			result = err
+		}
+		return names
+	}
+	// A file moves from the first directory to the second.
+	for _, directory := range []string{g.SalvageDirectory, g.DetachedDirectory} {
+		for _, name := range list(directory) {
+			reason, _ := splitName(name)
+			files = append(files, StoredFile{g.FS.PathJoin(directory, name), parseSalvageName(name), directory == g.SalvageDirectory || reason.IsHeld()})
+		}
+	}
+	for _, backupName := range list(g.ShadowDirectory) {
+		directory := g.FS.PathJoin(g.ShadowDirectory, backupName, g.ID.Table)
+		for _, name := range list(directory) {
+			if identity, isPart := parseBackupFileName(name); isPart {
+				files = append(files, StoredFile{g.FS.PathJoin(directory, name), identity, true})
+			}
+		}
+	}
+	return files, result
+}
+
+// setDeletes makes the replay apply deletes, which can be nil. It omits those whose conditions are erased, so the caller
+// must check replay.File.LacksDelete.
+func (r *replayer) setDeletes(deletes *part.Deletes) {
+	if r.deletes, r.mergeOptions.Deletes = deletes, nil; deletes == nil {
+		return
+	}
+	r.mergeOptions.Deletes = &part.Deletes{Version: deletes.Version, List: func(ctx context.Context, file *part.File, appliedVersion uint64) ([]part.Delete, error) {
+		known, err := deletes.List(ctx, file, appliedVersion)
+		if _, isExpected := r.erasedErrors[file]; isExpected && errors.Is(err, deletion.ErrConditionErased) {
+			err = nil
+		}
+		return known, err
+	}}
+}
+
+// checkDeletes sets file.LacksDelete.
+func (r *replayer) checkDeletes(ctx context.Context, file *replay.File) error {
+	handle := r.handles[file]
+	if isApplied, err := r.deletes.IsApplied(handle); isApplied || err != nil || handle.CheckTable(r.table) != nil {
+		return err
+	}
+	appliedVersion, err := handle.GetAppliedVersion(r.deletes.Version)
+	if err == nil {
+		_, err = r.deletes.List(ctx, handle, appliedVersion)
+	}
+	if file.LacksDelete = errors.Is(err, deletion.ErrConditionErased); file.LacksDelete {
+		r.erasedErrors[handle], err = err, nil
+	}
+	return err
+}
+
+// newErasedConditionError refuses the load of a backup with file, for which LacksDelete holds.
+func (r *replayer) newErasedConditionError(file *replay.File) error {
+	return errcode.New(errcode.BadArguments, "nothing was loaded, because the backup can have deleted rows: %v. A condition is kept only while a backup that "+
+		"needs it is in shadow/. To load the rows as they were frozen, use SETTINGS allow_deleted_rows = 1, and then repeat the DELETE statements since the backup",
+		r.erasedErrors[r.handles[file]])
+}
+
+func (p *salvagePass) canJudge(file *replay.File) (canJudge bool) {
+	p.Group.RunLocked(func() { canJudge = replay.CanJudge(p.Machine, file) })
+	return canJudge
+}

@@ -1,0 +1,131 @@
+package ddl
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/deletion"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/sql"
+)
+
+// maximumPendingDeletes bounds the definition of a table, and the conditions that a scan evaluates.
+const maximumPendingDeletes = 1000
+
+// DeleteRows is a statement that begins a delete. The nodes have the condition of a DELETE before it is planned.
+type DeleteRows struct {
+	sql.Options
+	Table sql.TableName
+	// Definition is the table for which the condition was resolved.
+	Definition *schema.Table
+	// Delete lacks its Version.
+	Delete schema.Delete
+}
+
+// FinishDeletes is a statement that records that every replica has applied the deletes up to Version to its files.
+type FinishDeletes struct {
+	sql.Options
+	TableUUID string
+	Version   uint64
+}
+
+// DeleteChange is the change of DeleteRows or of FinishDeletes. Its size does not depend on the condition.
+type DeleteChange struct {
+	TableUUID       string         `json:"table_uuid"`
+	Version         uint64         `json:"version"` // Of the table after the change.
+	Added           *schema.Delete `json:"added,omitempty"`
+	FinishedVersion uint64         `json:"finished_version,omitempty"`
+}
+
+func (t *Table) applyDeleteChange(change *DeleteChange) {
+	state := &t.Definition.Deletes
+	t.Definition.Version = max(t.Definition.Version, change.Version)
+	if change.Added != nil {
+		t.Deletes, state.Pending = append(t.Deletes, *change.Added), deletion.AppendDelete(state.Pending, *change.Added)
+		return
+	}
+	state.FinishedVersion = change.FinishedVersion
+	state.Pending = slices.DeleteFunc(slices.Clone(state.Pending), func(d schema.Delete) bool { return d.Version <= change.FinishedVersion })
+	if len(state.Pending) == 0 {
+		state.Pending = nil
+	}
+}
+
+// ResolveDeleteTarget returns the table from which a DELETE that names the qualified name removes rows.
+func (s *State) ResolveDeleteTarget(name sql.TableName) (*schema.Table, error) {
+	stored, err := s.Resolve(name)
+	if err := cmp.Or((&planner{state: s}).refuseViewChange("DELETE", name), err); err != nil {
+		return nil, err
+	}
+	if GetName(stored) != name {
+		return nil, newDistributedError("DELETE", stored)
+	}
+	return stored, nil
+}
+
+// CheckDelete returns the error with which Plan would refuse statement, so that the nodes need not store its condition first.
+func (s *State) CheckDelete(statement *DeleteRows) error {
+	_, err := Plan(s, Request{Statement: statement})
+	if _, needsArchive := errors.AsType[*ArchiveNeededError](err); needsArchive {
+		return nil
+	}
+	return err
+}
+
+func (p *planner) deleteRows(statement *DeleteRows) error {
+	if err := p.FormatVersion.Get().Require(clusterformat.Version4, "DELETE"); err != nil {
+		return err
+	}
+	stored, err := p.state.ResolveDeleteTarget(Qualify(statement.Table, p.Database))
+	if err != nil {
+		return err
+	}
+	added := statement.Delete
+	if stored.UUID != statement.Definition.UUID || stored.FenceVersion > statement.Definition.Version {
+		return errcode.New(errcode.MetadataMismatch, "the columns or names of table %s changed while the DELETE started, and nothing was deleted; retry it", GetName(stored))
+	}
+	if len(stored.Deletes.Pending) >= maximumPendingDeletes {
+		return errcode.New(errcode.TooManyParts, "table %s has %d unfinished deletes, which is the limit; system.mutations says what they wait for",
+			GetName(stored), len(stored.Deletes.Pending))
+	}
+	if err := checkDeleteColumns(stored, added.ColumnIDs, "DELETE"); err != nil {
+		return err
+	}
+	table := p.editTable(stored.UUID)
+	added.Version = table.getLastUsedVersion() + 1
+	p.change.Operations[stored.UUID] = []manifest.PartitionOperation{{Version: added.Version, Kind: manifest.DeleteRows, Partition: added.PartitionID}}
+	p.change.Delete = &DeleteChange{TableUUID: stored.UUID, Version: added.Version, Added: &added}
+	p.describeEffect("DELETE FROM %s", GetName(stored))
+	return nil
+}
+
+// checkDeleteColumns refuses a condition on a column whose stored values are not those that a query sees.
+func checkDeleteColumns(table *schema.Table, columnIDs []schema.ColumnID, clause string) error {
+	for _, id := range columnIDs {
+		if c := table.FindColumnByID(id); table.IsCollapsing() && !slices.Contains(table.SortKey, id) {
+			return errcode.New(errcode.NotImplemented, "%s of a %s can read only the columns of ORDER BY, and not %q, because rows are combined when they are read",
+				clause, table.GetEngineFamily(), c.Name)
+		}
+	}
+	return nil
+}
+
+func (p *planner) finishDeletes(statement *FinishDeletes) {
+	table := p.state.FindTableByUUID(statement.TableUUID)
+	if table == nil || statement.Version <= table.Definition.Deletes.FinishedVersion ||
+		!slices.ContainsFunc(table.Deletes, func(d schema.Delete) bool { return d.Version == statement.Version }) {
+		return
+	}
+	p.awaitTable(table)
+	p.change.Delete = &DeleteChange{TableUUID: statement.TableUUID, Version: table.getLastUsedVersion() + 1, FinishedVersion: statement.Version}
+	p.describeEffect("(the deleted rows of %s have left the disks)", GetName(table.Definition))
+}
+
+// isReadByPendingDelete reports whether the condition of an unfinished delete reads a column.
+func isReadByPendingDelete(table *schema.Table, id schema.ColumnID) bool {
+	return slices.ContainsFunc(table.Deletes.Pending, func(d schema.Delete) bool { return slices.Contains(d.ColumnIDs, id) })
+}

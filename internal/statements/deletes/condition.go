@@ -1,0 +1,161 @@
+// Package deletes stores and compiles the conditions of deletes. Package protocol/deletion says to which rows they apply.
+package deletes
+
+import (
+	"crypto/rand"
+	"fmt"
+	"sync"
+
+	"lodestone.example/lodestone.git/internal/format/nativeblock"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/expr"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
+	"lodestone.example/lodestone.git/internal/statements/query/scan"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// maximumConditionBytes bounds the memory of a compiled condition, which each node keeps until the delete is finished.
+const maximumConditionBytes = 16 << 20
+
+// storedCondition is the file of a DELETE.
+type storedCondition struct {
+	// Salt is random, so that the ID of the file does not confirm a guess of its values.
+	Salt            string         `cbor:"1,keyasint"`
+	Expression      string         `cbor:"2,keyasint"`
+	FunctionVersion int            `cbor:"3,keyasint"`
+	ColumnNames     []string       `cbor:"4,keyasint,omitempty"` // In Expression. Parallel to schema.Delete.ColumnIDs.
+	Values          []storedValues `cbor:"5,keyasint,omitempty"`
+	Text            string         `cbor:"6,keyasint"` // As the statement had it.
+}
+
+// storedValues is a constant or a set to which Expression refers by Name.
+type storedValues struct {
+	Name     string `cbor:"1,keyasint"`
+	IsSet    bool   `cbor:"2,keyasint,omitempty"`
+	RowCount int    `cbor:"3,keyasint,omitempty"`
+	Block    []byte `cbor:"4,keyasint"` // In the Native format.
+}
+
+// Encode returns the file for resolved, which the statement has written as where. data has the values that it refers to.
+func Encode(where sql.Expression, resolved *plan.RowCondition, data map[string]plan.Data) ([]byte, error) {
+	stored := storedCondition{
+		Salt: rand.Text(), Expression: sql.FormatExpression(resolved.Expression), FunctionVersion: schema.CurrentFunctionVersion,
+		ColumnNames: column.MapSlice(resolved.Columns, func(c plan.SourceColumn) string { return c.Name }), Text: fmt.Sprintf("%.1000s", sql.FormatExpression(where)),
+	}
+	for _, name := range resolved.DataNames {
+		values := data[name]
+		stored.Values = append(stored.Values, storedValues{
+			Name: name, IsSet: values.Kind == plan.SetData, RowCount: values.Block.RowCount, Block: nativeblock.Append(nil, values.Fields, values.Block, nativeblock.Options{}),
+		})
+	}
+	content := manifest.EncodeValue(stored)
+	if len(content) > maximumConditionBytes {
+		return nil, errcode.New(errcode.TooManyRowsOrBytes, "the condition has %d bytes with the results of its subqueries, and the limit is %d; split the DELETE",
+			len(content), maximumConditionBytes)
+	}
+	return content, nil
+}
+
+// Describe returns the command of system.mutations. content is the file of d, or nil.
+func Describe(d schema.Delete, content []byte) string {
+	command, stored := "DELETE", storedCondition{}
+	if d.PartitionID != "" {
+		command += " IN PARTITION ID '" + d.PartitionID + "'"
+	}
+	switch {
+	case d.Expiry != nil:
+		return "MATERIALIZE TTL " + d.Expiry.TTL
+	case content != nil && manifest.DecodeValue(content, &stored) == nil:
+		return command + " WHERE " + stored.Text
+	}
+	return command
+}
+
+// Condition is a compiled DELETE. It implements part.RowCondition.
+type Condition struct {
+	columnIDs []schema.ColumnID
+	// filter can fail on a row. evaluators run it so that such a row does not match.
+	filter     *expr.Program
+	evaluators sync.Pool
+}
+
+// Compile returns the condition of d for the columns of table. content is its file, unless it is an expiry.
+func Compile(table *schema.Table, d schema.Delete, content []byte) (part.RowCondition, error) {
+	if d.Expiry != nil {
+		return compileExpiry(table, d)
+	}
+	return CompileCondition(table, d.ColumnIDs, content)
+}
+
+// CompileCondition is Compile for a DELETE. table must have columnIDs.
+func CompileCondition(table *schema.Table, columnIDs []schema.ColumnID, content []byte) (*Condition, error) {
+	var stored storedCondition
+	if err := manifest.DecodeValue(content, &stored); err != nil {
+		return nil, err
+	}
+	options := expr.Options{Constants: map[string]expr.Constant{}, Sets: map[string]expr.Set{}}
+	if stored.FunctionVersion != schema.CurrentFunctionVersion {
+		options.FunctionVersion = stored.FunctionVersion
+	}
+	for _, values := range stored.Values {
+		fields, block, err := operator.DecodeBlock(values.Block, values.RowCount)
+		if err != nil {
+			return nil, err
+		}
+		if values.IsSet {
+			options.Sets[values.Name] = expr.Set{Types: column.MapSlice(fields, func(f column.Field) *column.Type { return f.Type }), Block: block}
+		} else {
+			options.Constants[values.Name] = expr.Constant{Type: fields[0].Type, Value: block.Vectors[0]}
+		}
+	}
+	fields := make([]column.Field, len(columnIDs))
+	for index, id := range columnIDs {
+		fields[index] = column.Field{Name: stored.ColumnNames[index], Type: table.FindColumnByID(id).Type}
+	}
+	expression, err := sql.ParseFormattedExpression(stored.Expression)
+	if err != nil {
+		return nil, err
+	}
+	c := &Condition{columnIDs: columnIDs}
+	if c.filter, err = expr.CompileFilter(expression, fields, options); err != nil {
+		return nil, err
+	}
+	program := c.filter
+	if program.CanFail() {
+		isKept := sql.NewCall("if", expression, &sql.Literal{Value: uint64(0)}, &sql.Literal{Value: uint64(1)})
+		program, err = expr.CompileFilter(sql.NewCall("not", sql.NewCall(expr.AcceptFailedRows, isKept)), fields, options)
+	}
+	c.evaluators.New = func() any { return program.NewEvaluator() }
+	return c, err
+}
+
+// CanFail reports whether the value of a row can cause an error. The delete keeps such a row.
+func (c *Condition) CanFail() bool { return c.filter.CanFail() }
+
+// ListColumns implements part.RowCondition.
+func (c *Condition) ListColumns() []schema.ColumnID { return c.columnIDs }
+
+// SelectRanges implements part.RowCondition.
+func (c *Condition) SelectRanges(ranges []part.Ranges, count int) []bool {
+	return selectRanges(c.filter, ranges, count)
+}
+
+func selectRanges(filter *expr.Program, ranges []part.Ranges, count int) []bool {
+	verdicts := filter.NewRangeAnalyzer().Analyze(column.MapSlice(ranges, scan.ConvertRanges), count)
+	return column.MapSlice(verdicts, func(verdict expr.Verdict) bool { return verdict != expr.Never })
+}
+
+// SelectRows implements part.RowCondition.
+func (c *Condition) SelectRows(rows *column.Block) ([]uint32, error) {
+	evaluator := c.evaluators.Get().(*expr.Evaluator)
+	selected, err := evaluator.SelectRows(rows, nil)
+	if err == nil {
+		c.evaluators.Put(evaluator)
+	}
+	return selected, err
+}

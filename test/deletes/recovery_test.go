@@ -1,0 +1,151 @@
+package deletes
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+func TestDeleteSurvivesRollbackAndRestart(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	f.save("a", 1, 2)
+	snapshotPath := filepath.Join(t.TempDir(), "snapshot")
+	require.NoError(t, f.SaveSnapshot(t.Context(), snapshotPath))
+	absent := f.Nodes[2]
+	f.expectUsers("[1,2]")
+	absent.Kill()
+	f.erase(1, 1)
+	f.node.WaitForResult(t, "SELECT is_done, parts_to_do, latest_fail_reason LIKE '%"+absent.Name+"%' FROM system.mutations", "0\t0\t1")
+	require.NoError(t, f.RestoreSnapshot(t.Context(), snapshotPath))
+	if !f.save("a", 1, 2).Duplicate {
+		t.Error("the retry is no duplicate")
+	}
+	f.expectUsers("[2]")
+	f.Nodes[0].Kill()
+	f.Nodes[1].Kill()
+	f.wipeRegistry()
+	f.startNodes(f.Nodes...)
+	f.expectUsers("[2]")
+	f.waitForNoTrace(formatEmail(1))
+}
+
+func TestHistoryFromPartsKeepsDeletes(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	f.save("a", 1, 2, 3)
+	f.save("b", 1)
+	f.erase(1, 2)
+	f.run("SYSTEM STOP MERGES events")
+	f.erase(2, 0)
+	f.expectUsers("[3]")
+	for _, node := range f.Nodes {
+		node.Kill()
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "journal")))
+	}
+	f.wipeRegistry()
+	f.startNodes(f.Nodes...)
+	f.waitForCommand("restore --from-parts", 0, "")
+	f.save("a", 1, 2, 3)
+	f.save("b", 1)
+	f.expectUsers("[3]")
+	f.run("SYSTEM START MERGES events")
+	f.waitForNoTrace(formatEmail(2))
+}
+
+// The DELETE follows a fork that has given up the insert, and precedes its salvage.
+func TestSalvageAppliesDelete(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	holder, erased, survivor := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.save("a", 1, 2)
+	f.waitForCommand("status", 0, "HEALTHY")
+	survivor.Kill()
+	f.save("b", 1, 3)
+	f.save("c", 1)
+	f.run("SYSTEM SYNC REPLICA events")
+	holder.Kill()
+	require.NoError(t, erased.Erase())
+	f.wipeRegistry()
+	f.startNodes(erased, survivor)
+	f.waitForCommand("restore --abandon-ddl --assume-lost "+holder.Name, 0, "")
+	f.node = survivor
+	f.erase(1, 1)
+	f.startNodes(holder)
+	f.node.WaitForResult(t, "SELECT is_done FROM system.mutations", "1")
+	f.save("c", 1)
+	f.expectUsers("[2,3]")
+	f.waitForNoTrace(formatEmail(1))
+}
+
+// copyDisk returns a function that puts the present content of the data directory of node back. It leaves node stopped.
+func (f *fixture) copyDisk(node *clustertest.Node) (restore func()) {
+	directory := f.t.TempDir()
+	node.Kill()
+	require.NoError(f.t, os.CopyFS(directory, os.DirFS(node.DataDirectory)))
+	f.startNodes(node)
+	return func() {
+		node.Kill()
+		require.NoError(f.t, os.RemoveAll(node.DataDirectory))
+		require.NoError(f.t, os.CopyFS(node.DataDirectory, os.DirFS(directory)))
+	}
+}
+
+func TestOldDiskReturnsNoErasedRow(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	f.save("a", 1, 2)
+	f.expectUsers("[1,2]")
+	restoreDisk := f.copyDisk(f.Nodes[1])
+	f.erase(1, 2)
+	f.expectNoTrace(formatEmail(1))
+	restoreDisk()
+	f.startNodes(f.Nodes[1])
+	f.expectUsers("[2]")
+	f.waitForNoTrace(formatEmail(1))
+
+	// Now the old files are the last copy, and only an operator can return them.
+	restoreDisk()
+	for _, node := range []*clustertest.Node{f.Nodes[0], f.Nodes[2]} {
+		node.Kill()
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "tables", "*", "parts", "*"))
+		require.NoError(t, errors.Join(err, errors.Join(column.MapSlice(paths, os.Remove)...)))
+	}
+	f.startNodes(f.Nodes...)
+	f.Nodes[1].WaitForResult(t, "SELECT count() FROM system.detached_parts", "2")
+	f.waitForCommand("restore --void-missing", 0, "")
+	f.waitForCommand("salvage list", 2, "DELETE whose condition has been erased")
+	f.expectResult("SELECT count() FROM events", "0")
+	f.waitForCommand("salvage replay --all", 0, "")
+	f.expectUsers("[1,2]")
+}
+
+func TestBackupReturnsNoErasedRow(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	const load = "ALTER TABLE events ATTACH BACKUP 'nightly'"
+	f.save("a", 1, 2, 3)
+	f.run("ALTER TABLE events FREEZE WITH NAME 'nightly'")
+	f.erase(1, 2)
+	f.expectResult("SELECT is_done, older_files, oldest_file LIKE '%/shadow/nightly/%' FROM system.mutations", "1 2 1")
+	f.run("TRUNCATE TABLE events", load)
+	f.expectUsers("[2,3]")
+	f.erase(2, 2)
+	f.expectUsers("[3]")
+
+	// Once the backup has left the node, nothing keeps the conditions.
+	path, copyPath := filepath.Join(f.node.DataDirectory, "shadow", "nightly"), t.TempDir()
+	require.NoError(t, os.CopyFS(copyPath, os.DirFS(path)))
+	f.run("ALTER TABLE events UNFREEZE WITH NAME 'nightly'", "DELETE FROM events WHERE 0 SETTINGS mutations_sync = 2")
+	f.expectNoTrace(formatEmail(1))
+	require.NoError(t, os.CopyFS(path, os.DirFS(copyPath)))
+	f.run("TRUNCATE TABLE events")
+	f.expectError(load, "allow_deleted_rows")
+	f.run(load + " SETTINGS allow_deleted_rows = 1")
+	f.expectUsers("[1,2,3]")
+}
