@@ -39,6 +39,7 @@ const (
 	ClusterRecovers      Promise = "after the faults, every shard accepts inserts and every replica gets in sync"
 	OffsetIsStoredOnce   Promise = "each record of a stream is stored at most once, with its values"
 	ConsumedIsPresent    Promise = "an answer has every record whose offset an earlier answer declared consumed"
+	MessageIsStoredOnce  Promise = "each committed message of a Kafka topic is stored once, and no other"
 	ViewIsExact          Promise = "a materialized view counts each saved insert once, also after its source has lost the rows"
 	ProcessesSurvive     Promise = "no process crashes"
 )
@@ -102,7 +103,7 @@ func Check(history *History) []Violation {
 	}
 	c.checkRestores()
 	c.checkFinalReads()
-	return slices.Concat(c.violations, checkStreams(history), checkViews(history))
+	return slices.Concat(c.violations, checkStreams(history), checkKafka(history), checkViews(history))
 }
 
 func (c *checker) indexWrites() {

@@ -243,6 +243,8 @@ type History struct {
 	Statements     []Statement
 	StreamAnswers  []StreamAnswer
 	StreamReads    []StreamRead
+	KafkaBatches   []KafkaBatch
+	KafkaReads     []KafkaRead
 	ViewInserts    []ViewInsert
 	ViewReads      []ViewRead
 	Faults         []Fault
@@ -267,6 +269,7 @@ func (h *History) Save(path string) error {
 		encodeLines(encoder, "registry_outage", h.RegistryOutages), encodeLines(encoder, "batch", h.Batches), encodeLines(encoder, "insert", h.Inserts),
 		encodeLines(encoder, "read", h.Reads), encodeLines(encoder, "forced_restore", h.ForcedRestores),
 		encodeLines(encoder, "stream_answer", h.StreamAnswers), encodeLines(encoder, "stream_read", h.StreamReads),
+		encodeLines(encoder, "kafka_batch", h.KafkaBatches), encodeLines(encoder, "kafka_read", h.KafkaReads),
 		encodeLines(encoder, "view_insert", h.ViewInserts), encodeLines(encoder, "view_read", h.ViewReads), compressor.Close(), file.Close())
 }
 
@@ -354,6 +357,7 @@ func (r *recorder) copyHistory() *History {
 	history := r.history // Batches, reads and failures are only appended, so they can be shared.
 	history.Inserts, history.Statements, history.Faults = slices.Clone(history.Inserts), slices.Clone(history.Statements), slices.Clone(history.Faults)
 	history.DataLossFaults, history.RegistryOutages = slices.Clone(history.DataLossFaults), slices.Clone(history.RegistryOutages)
+	history.KafkaBatches = slices.Clone(history.KafkaBatches)
 	history.StreamAnswers, history.ViewInserts = slices.Clone(history.StreamAnswers), slices.Clone(history.ViewInserts)
 	return &history
 }

@@ -54,6 +54,14 @@ func (r *Report) CountEvents() map[string]int {
 			counts["final: offsets"] = max(counts["final: offsets"], int(read.EndOffset))
 		}
 	}
+	for _, batch := range r.History.KafkaBatches {
+		countReply("Kafka batch", batch.Operation)
+	}
+	for _, read := range r.History.KafkaReads {
+		if countReply("Kafka read", read.Operation); read.IsFinal {
+			counts["final: Kafka batches"] = len(read.Messages)
+		}
+	}
 	for _, insert := range r.History.ViewInserts {
 		countReply("view insert", insert.Operation)
 	}

@@ -56,9 +56,10 @@ type runner struct {
 	faultRandom            *rand.Rand
 	// local is nil if others inject the faults of processes, disks and the network.
 	local       *localCluster
-	upgrade     *upgrade // Nil without Options.PreviousBinary.
-	scriptCount int      // Only runDefinitionScript uses it.
-	backupCount int      // Only checkBackup uses it.
+	upgrade     *upgrade     // Nil without Options.PreviousBinary.
+	kafka       *kafkaSource // Nil unless the cluster is local, and hasStreams.
+	scriptCount int          // Only runDefinitionScript uses it.
+	backupCount int          // Only checkBackup uses it.
 	// dataLossMutex is locked during a disaster. A client step that depends on saved rows needs a read lock.
 	dataLossMutex sync.RWMutex
 	// definitionMutex is locked while --abandon-ddl would give up new DDL. DDL on the permanent tables needs a read lock.
@@ -110,6 +111,13 @@ func (r *runner) runCheck(ctx context.Context, cluster *config.Config, credentia
 		defer target.closeConnections()
 		r.nodes = append(r.nodes, target)
 	}
+	if r.local != nil && r.hasStreams() {
+		if r.kafka, err = startKafkaSource(r); err != nil {
+			return nil, err
+		}
+		defer r.kafka.stop()
+		r.faultKinds = append(r.faultKinds, r.kafka.listFaults()...)
+	}
 	if err := r.createTables(ctx); err != nil {
 		return nil, err
 	}
@@ -140,6 +148,9 @@ func (r *runner) createTables(ctx context.Context) error {
 	}
 	if r.hasStreams() {
 		statements = append(statements, "CREATE TABLE IF NOT EXISTS "+r.getStreamTable()+" "+streamDefinition)
+	}
+	if r.kafka != nil {
+		statements = append(statements, r.kafka.listDefinitions()...)
 	}
 	for _, text := range append(statements, r.listRollupDefinitions()...) {
 		if err := r.executeUntilSuccess(ctx, r.nodes[0], Statement{Kind: Definition, Text: text}); err != nil {

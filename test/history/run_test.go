@@ -33,6 +33,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			if test.restoreMode == config.RestoreAuto && report.CountEvents()["final: offsets"] == 0 {
 				t.Error("the run has no final record of a stream")
 			}
+			if test.restoreMode == config.RestoreAuto && report.CountEvents()["final: Kafka batches"] == 0 {
+				t.Error("the run has no final message of Kafka")
+			}
 			if test.restoreMode == config.RestoreAuto && report.CountEvents()["final: view batches"] == 0 {
 				t.Error("the run has no batch in its view")
 			}

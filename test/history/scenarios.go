@@ -56,6 +56,9 @@ func (d *activeDataLossFault) saveWithoutSurvivor(ctx context.Context, stopSurvi
 	if r.hasStreams() {
 		names = append(names, r.getStreamTable())
 	}
+	if r.kafka != nil {
+		names = append(names, r.kafka.getTable())
+	}
 	for _, filled := range r.shortTables.filled {
 		names = append(names, filled.name)
 	}

@@ -236,17 +236,17 @@ func (r *runner) readRecentRecords(ctx context.Context, random *rand.Rand) {
 	_ = r.readStream(ctx, chooseItem(random, r.nodes), StreamRead{Stream: stream, FirstOffset: end - min(end, readOffsetCount)}) // Check judges the reply.
 }
 
-func (r *runner) alterStreams(ctx context.Context, target *node, command string) error {
-	_, err := r.sendStatement(ctx, target, Statement{Kind: Maintenance, Text: "ALTER TABLE " + r.getStreamTable() + " " + command})
+func (r *runner) alterStreams(ctx context.Context, target *node, table, command string) error {
+	_, err := r.sendStatement(ctx, target, Statement{Kind: Maintenance, Text: "ALTER TABLE " + table + " " + command})
 	return err
 }
 
 // moveStream is the operator, who also resumes the streams if a move is refused for their pause.
-func (r *runner) moveStream(ctx context.Context, random *rand.Rand) {
+func (r *runner) moveStream(ctx context.Context, random *rand.Rand, table, quotedName string) {
 	target := chooseItem(random, r.nodes)
-	err := r.alterStreams(ctx, target, fmt.Sprintf("MOVE STREAM '%s' TO SHARD %d", formatStreamName(random.Uint64N(streamCount)), chooseItem(random, r.nodes).Shard))
+	err := r.alterStreams(ctx, target, table, fmt.Sprintf("MOVE STREAM %s TO SHARD %d", quotedName, chooseItem(random, r.nodes).Shard))
 	if random.IntN(4) == 0 || err != nil && strings.Contains(err.Error(), "paused") {
-		_ = r.alterStreams(ctx, target, "RESUME STREAMS") // Check judges the reply.
+		_ = r.alterStreams(ctx, target, table, "RESUME STREAMS") // Check judges the reply.
 	}
 }
 
@@ -255,7 +255,7 @@ func (r *runner) checkFinalStreams(ctx context.Context) error {
 	if !r.hasStreams() {
 		return nil
 	}
-	if err := r.waitUntil(ctx, func() error { return r.alterStreams(ctx, r.nodes[0], "RESUME STREAMS") }); err != nil {
+	if err := r.waitUntil(ctx, func() error { return r.alterStreams(ctx, r.nodes[0], r.getStreamTable(), "RESUME STREAMS") }); err != nil {
 		return err
 	}
 	for stream := range uint64(streamCount) {

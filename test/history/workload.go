@@ -107,7 +107,14 @@ func (r *runner) runClients(ctx context.Context) {
 			startClients(1, 4, 200*time.Millisecond, func(ctx context.Context, random *rand.Rand) { r.stepProducer(ctx, random, p) })
 		}
 		startClients(1, 4, 500*time.Millisecond, r.readRecentRecords)
-		startClients(1, 2, 2*time.Second, skipWhileLocked(&r.definitionMutex, r.moveStream))
+		startClients(1, 2, 2*time.Second, skipWhileLocked(&r.definitionMutex, func(ctx context.Context, random *rand.Rand) {
+			r.moveStream(ctx, random, r.getStreamTable(), "'"+formatStreamName(random.Uint64N(streamCount))+"'")
+		}))
+	}
+	if r.kafka != nil {
+		startClients(1, 4, 150*time.Millisecond, r.kafka.produceBatch)
+		startClients(1, 4, 500*time.Millisecond, r.kafka.readRecentRows)
+		startClients(1, 2, 3*time.Second, skipWhileLocked(&r.definitionMutex, r.kafka.moveStream))
 	}
 	if r.hasViews() {
 		startClients(2, 4, 200*time.Millisecond, r.insertViewBatch)
