@@ -208,9 +208,15 @@ func TestPartialBatchIsReadAgain(t *testing.T) {
 
 func TestDrillConsumesFromKafka(t *testing.T) {
 	t.Parallel()
-	result := clustertest.RunCommandWithTimeout(t, 4*clustertest.Timeout, "drill", "--source", "kafka", "--kafka-format", "RowBinary", "--coordinators", "1",
-		"--backlog-rows", "60000", "--batch-rows", "2000", "--live-rate", "1000", "--live-batch-rows", "100", "--fault", "cut-broker", "--fault-duration", "500ms", "--outage", "200ms")
-	if result.ExitCode != 0 || !strings.Contains(result.Stdout, "PASSED: 3 replicas") || !strings.Contains(result.Stdout, "Kafka (kfake)") {
-		t.Fatalf("exit code %d:\n%s%s", result.ExitCode, result.Stdout, result.Stderr)
+	broker, err := kafkaload.StartBroker()
+	require.NoError(t, err)
+	defer broker.Close()
+	addresses := strings.Join(broker.ListenAddrs(), ",")
+	for expectedBroker, flags := range map[string][]string{"kfake": {"--fault", "cut-broker"}, addresses: {"--fault", "fork", "--kafka-brokers", addresses}} {
+		result := clustertest.RunCommandWithTimeout(t, 4*clustertest.Timeout, append([]string{"drill", "--source", "kafka", "--kafka-format", "RowBinary", "--coordinators", "1",
+			"--backlog-rows", "60000", "--batch-rows", "2000", "--live-rate", "1000", "--live-batch-rows", "100", "--fault-duration", "500ms", "--outage", "200ms"}, flags...)...)
+		if result.ExitCode != 0 || !strings.Contains(result.Stdout, "PASSED: 3 replicas") || !strings.Contains(result.Stdout, "Kafka ("+expectedBroker+")") {
+			t.Fatalf("%q: exit code %d:\n%s%s", flags, result.ExitCode, result.Stdout, result.Stderr)
+		}
 	}
 }

@@ -64,6 +64,8 @@ func (o Options) validateSource(controlsProcesses bool) error {
 	switch k := o.Kafka; {
 	case isBrokerFault && (o.Source != SourceKafka || k.Brokers != ""):
 		return fmt.Errorf("fault %s needs the source kafka, and the drill's own broker", o.Fault)
+	case o.Fault == Fork && o.Source != SourceKafka:
+		return fmt.Errorf("fault %s needs the source kafka", o.Fault)
 	case o.Source == "" || o.Source == SourceHTTP:
 		return nil
 	case o.Source != SourceKafka:
@@ -302,6 +304,8 @@ func (d *kafkaDrill) injectFault(ctx context.Context) error {
 	switch fault {
 	case "":
 		return nil
+	case Fork:
+		return d.forkShard(ctx)
 	case CutBroker, FreezeBroker:
 		d.reporter.addInterval(EventFault, endTime, fmt.Sprintf("%s, for %s", fault, d.options.FaultDuration))
 		if fault == FreezeBroker {
@@ -312,9 +316,13 @@ func (d *kafkaDrill) injectFault(ctx context.Context) error {
 	return d.shards[0].applyFaultNow(ctx)
 }
 
+func (d *kafkaDrill) syncReplicas(ctx context.Context, table string) error {
+	return d.runDDL(ctx, "SYSTEM SYNC REPLICA ON CLUSTER '{cluster}' "+table)
+}
+
 // measureCPU waits until every replica has the rows of table and no merge runs, and returns the CPU-seconds for a million rows.
 func (d *kafkaDrill) measureCPU(ctx context.Context, table string, start Usage, rowCount int64) (float64, error) {
-	if err := d.runDDL(ctx, "SYSTEM SYNC REPLICA ON CLUSTER '{cluster}' "+table); err != nil {
+	if err := d.syncReplicas(ctx, table); err != nil {
 		return 0, err
 	}
 	err := waitUntil(ctx, d.options.Timeout, func() (bool, error) {

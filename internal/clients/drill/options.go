@@ -56,7 +56,7 @@ const (
 var MinorityFaults = []Fault{KillLeader, FreezeLeader, KillReplica, FreezeReplica, KillCoordinator, FreezeCoordinator, SlowLeader, KillZone, FreezeZone}
 
 // Faults lists every Fault.
-var Faults = slices.Concat(MinorityFaults, []Fault{KillQuorum, FreezeQuorum, SlowShard, AbsentHolder, CutBroker, FreezeBroker})
+var Faults = slices.Concat(MinorityFaults, []Fault{KillQuorum, FreezeQuorum, SlowShard, AbsentHolder, CutBroker, FreezeBroker, Fork})
 
 // Options sizes a drill. Part counts, row counts and rates are for each shard. Durations are nanoseconds in JSON.
 type Options struct {
