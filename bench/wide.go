@@ -21,6 +21,8 @@ var (
 	wideRowsQuery string
 	//go:embed wide_queries.sql
 	wideQueryLines string
+	//go:embed wide_reports.sql
+	wideReportLines string
 )
 
 type wideBenchmark struct {
@@ -36,24 +38,33 @@ func newWideCommand(flags *commonFlags) *cobra.Command {
 	}
 	command.Flags().IntVar(&benchmark.rowCount, "rows", 5_000_000, "rows in the table")
 	command.Flags().IntVar(&benchmark.repeatCount, "repeats", 3, "timed runs of each query, after one to warm up")
-	command.Flags().StringSliceVar(&benchmark.setNames, "sets", []string{"tuning"}, "sets of queries to run: tuning, held-out")
+	command.Flags().StringSliceVar(&benchmark.setNames, "sets", []string{"tuning"}, "sets of queries to run: tuning, held-out, reports")
 	return command
 }
 
-// splitWideQueries returns the two halves of the queries, in the order of the hashes of their names.
-func splitWideQueries() map[string][]benchmarkQuery {
-	var queries []benchmarkQuery
-	for line := range strings.Lines(wideQueryLines) {
+// parseWideQueries returns the lines of the form "name: query", and the other statements.
+func parseWideQueries(lines string) (queries []benchmarkQuery, statements []string) {
+	for line := range strings.Lines(lines) {
 		if strings.HasPrefix(line, "--") {
 			continue
 		}
-		name, text, _ := strings.Cut(line, ": ")
+		name, text, hasName := strings.Cut(line, ": ")
+		if !hasName {
+			statements = append(statements, line)
+			continue
+		}
 		query := benchmarkQuery{name: strings.TrimSuffix(name, "~"), text: text}
 		if query.name != name {
 			query.tolerances = []float64{0, uniqTolerance, quantileTolerance}
 		}
 		queries = append(queries, query)
 	}
+	return queries, statements
+}
+
+// splitWideQueries returns the two halves of the queries, in the order of the hashes of their names.
+func splitWideQueries() map[string][]benchmarkQuery {
+	queries, _ := parseWideQueries(wideQueryLines)
 	slices.SortFunc(queries, func(left, right benchmarkQuery) int {
 		leftHash, rightHash := sha256.Sum256([]byte(left.name)), sha256.Sum256([]byte(right.name))
 		return bytes.Compare(leftHash[:], rightHash[:])
@@ -62,17 +73,28 @@ func splitWideQueries() map[string][]benchmarkQuery {
 }
 
 func (b *wideBenchmark) run(ctx context.Context, env environment) error {
-	sets := splitWideQueries()
+	sets, preparations := splitWideQueries(), map[string][]string{}
+	sets["reports"], preparations["reports"] = parseWideQueries(wideReportLines)
 	if min(b.rowCount, b.repeatCount) < 1 || slices.ContainsFunc(b.setNames, func(name string) bool { return sets[name] == nil }) {
-		return errors.New("--rows and --repeats must be at least 1, and --sets accepts tuning and held-out")
+		return errors.New("--rows and --repeats must be at least 1, and --sets accepts tuning, held-out and reports")
 	}
 	s, err := startLoadedSystems(ctx, env, runtime.NumCPU(), b.rowCount, b.insertRows)
 	if err != nil {
 		return err
 	}
 	defer s.stop()
+	defer func() { // A later run reuses the data only if the database has no other rows.
+		for _, object := range []string{"DICTIONARY IF EXISTS ads.site_hosts, ads.visitor_cities", "TABLE IF EXISTS ads.sites, ads.visitors, ads.report"} {
+			_ = s.runOnBoth(ctx, "DROP "+object) // That run then loads the rows again.
+		}
+	}()
 	var failures []error
 	for _, setName := range b.setNames {
+		for _, statement := range preparations[setName] {
+			if err := s.runOnBoth(ctx, statement); err != nil {
+				return err
+			}
+		}
 		table := startTable(26, "Query, "+setName, "Lodestone CPU ms", "ClickHouse CPU ms", "CPU ratio", "Time ratio")
 		var cpuRatios, timeRatios []float64
 		for _, query := range sets[setName] {

@@ -103,8 +103,9 @@ func splitTuple(e sql.Expression, count int, subject string) ([]sql.Expression, 
 // selectAttributes returns the value of the attribute that arguments name, or a tuple of several.
 func (b *binder) selectAttributes(source *dictionary, kind lookupKind, row sql.Expression, arguments []sql.Expression) (sql.Expression, error) {
 	names := sql.GetTupleElements(arguments[1])
-	defaults, err := make([]sql.Expression, len(names)), error(nil)
+	var defaults []sql.Expression
 	if kind.hasDefault {
+		var err error
 		if defaults, err = splitTuple(arguments[3], len(names), "the default"); err != nil {
 			return nil, err
 		}
