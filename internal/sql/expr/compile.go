@@ -37,6 +37,7 @@ const (
 	DictionaryKey   = function.DictionaryKey
 	DictionaryRow   = function.DictionaryRow
 	DictionaryValue = function.DictionaryValue
+	MissingRow      = function.MissingRow
 )
 
 // Options holds what an expression can refer to besides its inputs.

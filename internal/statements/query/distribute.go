@@ -127,12 +127,14 @@ func (x *execution) distribute(ctx context.Context, source plan.Source, input *e
 	return d.addReducers(output, combined.Fields, coordinatorSteps), err
 }
 
-// appendData lists data in f.Data, and appends its block to buffer.
+// appendData lists data in f.Data, and appends its block to buffer unless a cache has that.
 func (f *fragment) appendData(buffer []byte, name string, data plan.Data) []byte {
-	start := len(buffer)
-	buffer = nativeblock.Append(buffer, data.Fields, data.Block, nativeblock.Options{})
-	header := blockHeader{RowCount: data.Block.RowCount, SizeBytes: len(buffer) - start}
-	f.Data = append(slices.Clip(f.Data), dataHeader{Name: name, Kind: data.Kind, Block: header})
+	header, start := dataHeader{Name: name, Kind: data.Kind, Dictionary: data.Dictionary}, len(buffer)
+	if !header.isCached() {
+		buffer = nativeblock.Append(buffer, data.Fields, data.Block, nativeblock.Options{})
+		header.Block = blockHeader{RowCount: data.Block.RowCount, SizeBytes: len(buffer) - start}
+	}
+	f.Data = append(slices.Clip(f.Data), header)
 	return buffer
 }
 

@@ -129,6 +129,7 @@ type Executor struct {
 	timing            timing
 	scheduler         *scheduler.Scheduler
 	leases            leaseTable
+	dictionaries      dictionaryCache
 	// maximumDirectShards is the shard count above which a fragment goes through relays.
 	maximumDirectShards int
 }
@@ -143,6 +144,8 @@ func New(config Config) *Executor {
 	e.node, _ = config.Topology.FindNode(config.NodeName)
 	e.leases.entries = map[string]*leaseEntry{}
 	e.maximumDirectShards = defaultMaximumDirectShards
+	e.dictionaries.memory, e.dictionaries.entries = operator.NewMemory(e.memory, "the dictionaries", limitBytes/dictionaryShare), map[plan.DictionaryKey]*cachedDictionary{}
+	dictionaryMethod.Handle(config.PeerServer, e.serveDictionary)
 	bucketMethod.Handle(config.PeerServer, e.serveBucket)
 	leaseMethod.Handle(config.PeerServer, e.serveLease)
 	fragmentMethod.Handle(config.PeerServer, e.serveFragment)
@@ -206,7 +209,7 @@ func (e *Executor) executeWithAnalysis(ctx context.Context, request Request, ana
 	}
 	hasLimit := false
 	x, err := e.runWithRestarts(ctx, request, func(ctx context.Context, x *execution) error {
-		options := plan.Options{ClusterName: e.config.Topology.ClusterName, Settings: request.Settings, Parameters: request.Parameters}
+		options := plan.Options{ClusterName: e.config.Topology.ClusterName, Settings: request.Settings, Parameters: request.Parameters, Dictionaries: x}
 		options.CheckUnscopedRead, options.Archive, options.NeedsOnlyTypes = request.CheckUnscopedRead, request.Archive, request.needsOnlyTypes
 		statement, err := analyze(ctx, x, options)
 		if err != nil {

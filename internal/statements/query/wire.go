@@ -13,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 )
@@ -29,10 +30,13 @@ type blockHeader struct {
 }
 
 type dataHeader struct {
-	Name  string
-	Kind  plan.DataKind
-	Block blockHeader
+	Name       string
+	Kind       plan.DataKind
+	Block      blockHeader
+	Dictionary *plan.DictionaryIndex `cbor:",omitempty"`
 }
+
+func (h *dataHeader) isCached() bool { return h.Dictionary != nil && h.Dictionary.Holder != "" }
 
 type report struct {
 	Status fragmentStatus
@@ -190,19 +194,8 @@ func (r *reporter) serve(ctx context.Context) error {
 	if r.run.counters.ComputingCount.Add(-1); err != nil {
 		return err
 	}
-	for _, header := range r.run.fragment.Data {
-		if err := environment.Memory.NewReservation().Resize(header.Block.SizeBytes); err != nil {
-			return err
-		}
-		encoded, err := receiveBlock(r.stream, header.Block, func() { r.run.counters.Steps.Add(1) })
-		if err != nil {
-			return err
-		}
-		data := plan.Data{Kind: header.Kind}
-		if data.Fields, data.Block, err = encoded.decode(); err != nil {
-			return err
-		}
-		environment.AddData(header.Name, data)
+	if err := r.receiveData(ctx); err != nil {
+		return err
 	}
 	aggregation, err := r.run.run(ctx, func() error { return r.send(report{}, nil) }, r.sendBlock)
 	if err != nil || aggregation == nil {
@@ -221,4 +214,35 @@ func (r *reporter) serve(ctx context.Context) error {
 	return aggregation.NewStateStream().Run(ctx, func() operator.Consumer {
 		return func(block *column.Block) error { return r.sendBlock(block, aggregation.StateFields) }
 	})
+}
+
+// receiveData adds the values of fragment.Data to the environment.
+func (r *reporter) receiveData(ctx context.Context) error {
+	environment := r.run.environment
+	for _, header := range r.run.fragment.Data {
+		data, sizeBytes := plan.Data{Kind: header.Kind, Dictionary: header.Dictionary}, header.Block.SizeBytes
+		if header.isCached() {
+			var err error
+			if data, err = r.run.openDictionary(ctx, header.Dictionary); err != nil {
+				return err
+			}
+			environment.AddData(header.Name, data)
+			continue
+		}
+		if data.Dictionary != nil {
+			data.Dictionary.Table, sizeBytes = &expr.SetIndex{}, sizeBytes+data.Dictionary.SizeBytes
+		}
+		if err := environment.Memory.NewReservation().Resize(sizeBytes); err != nil {
+			return err
+		}
+		encoded, err := receiveBlock(r.stream, header.Block, func() { r.run.counters.Steps.Add(1) })
+		if err != nil {
+			return err
+		}
+		if data.Fields, data.Block, err = encoded.decode(); err != nil {
+			return err
+		}
+		environment.AddData(header.Name, data)
+	}
+	return nil
 }

@@ -14,11 +14,14 @@ import (
 const (
 	// DictionaryKey(value, type name) is accurateCast that keeps NULL. It takes no Set.
 	DictionaryKey = "_dictionaryKey"
-	// DictionaryRow(set, keys...) is the index of the row with those keys, or of the last row.
+	// DictionaryRow(set, keys...) is the index of the row with those keys, or MissingRow.
 	DictionaryRow = "_dictionaryRow"
-	// DictionaryValue(set, column index, row index) is one value.
+	// DictionaryValue(set, column index, row index) is one value, or the default for MissingRow.
 	DictionaryValue = "_dictionaryValue"
 )
+
+// MissingRow is the result of DictionaryRow for an absent key.
+const MissingRow = hashtable.NotFound
 
 func listDictionaryFunctions() []definition {
 	const lookupFlags = handlesNulls | dropsLowCardinality | acceptsSet | needsFormatVersion4 | isInternal
@@ -48,23 +51,20 @@ func bindDictionaryRow(b *Builder, arguments []*Node) *Node {
 	if !isSet || set.Index == nil {
 		return b.refuseTypes(arguments...)
 	}
-	keys, missingRow := column.MapSlice(arguments[1:], b.unwrap), set.Block.RowCount-1
+	keys, rowCount := column.MapSlice(arguments[1:], b.unwrap), set.Block.RowCount-1
 	types := listTypes(keys)
 	operation := graph.Operation{NewKernel: func() graph.Kernel {
 		set.Index.once.Do(func() {
 			set.Index.table = hashtable.New(types)
 			const chunkRows = 8192
-			for start := 0; start < missingRow; start += chunkRows {
-				chunk := set.Block.Slice(start, min(start+chunkRows, missingRow))
+			for start := 0; start < rowCount; start += chunkRows {
+				chunk := set.Block.Slice(start, min(start+chunkRows, rowCount))
 				set.Index.table.Insert(chunk.Vectors[:len(keys)], chunk.RowCount)
 			}
 		})
 		finder, buffer := set.Index.table.NewFinder(), &column.Fixed[uint32]{}
 		return func(operands []column.Vector, rowCount int) (column.Vector, error) {
-			results := buffer.Resize(rowCount)
-			for row, id := range finder.Find(operands, rowCount) {
-				results[row] = min(id, uint32(missingRow))
-			}
+			buffer.Values = finder.Find(operands, rowCount)
 			return buffer, nil
 		}
 	}}
@@ -82,6 +82,12 @@ func bindDictionaryValue(b *Builder, arguments []*Node) *Node {
 	}
 	index := b.requireInteger(arguments[1], "the column", 0, int64(len(set.Types)-1))
 	t, values := removeLowCardinality(set.Types[index]), set.Block.Vectors[index]
+	lastRow := uint32(set.Block.RowCount - 1)
+	rows := b.apply(column.UInt32, newUnaryOperation(func(results, found []uint32) {
+		for position, row := range found {
+			results[position] = min(row, lastRow)
+		}
+	}), b.unwrap(arguments[2]))
 	operation := graph.Operation{NewKernel: func() graph.Kernel {
 		var buffer column.Vector
 		return func(operands []column.Vector, _ int) (column.Vector, error) {
@@ -92,11 +98,11 @@ func bindDictionaryValue(b *Builder, arguments []*Node) *Node {
 	if _, isFixed := column.MeasureDefault(t); !isFixed {
 		operation.EstimateBytes = func(operands []column.Vector) int { return measureRows(values, column.GetValues[uint32](operands[0])) }
 	}
-	result := b.apply(t, operation, b.unwrap(arguments[2]))
+	result := b.apply(t, operation, rows)
 	if !arguments[2].Type.Nullable || t.Kind >= column.KindArray {
 		return result
 	}
-	return b.addNulls(b.unwrap(result), b.combine(disjunction, b.getNullMask(result), b.getNullMask(arguments[2])))
+	return b.addNulls(result, b.getNullMask(arguments[2]))
 }
 
 func measureRows(values column.Vector, rows []uint32) (sizeBytes int) {

@@ -87,7 +87,7 @@ func (e *Environment) AddData(name string, data plan.Data) {
 	case plan.SetData:
 		e.Options.Sets[name] = expr.Set{Types: listTypes(data.Fields), Block: data.Block}
 	case plan.DictionaryData:
-		e.Options.Sets[name] = expr.Set{Types: listTypes(data.Fields), Block: data.Block, Index: &expr.SetIndex{}}
+		e.Options.Sets[name] = expr.Set{Types: listTypes(data.Fields), Block: data.Block, Index: data.Dictionary.Table}
 	}
 }
 

@@ -46,7 +46,8 @@ type Options struct {
 	CheckUnscopedRead func(sql.TableName) error
 	// ReadsInsertedRows plans the query of a materialized view, which sees the rows of its source as they are inserted.
 	ReadsInsertedRows bool
-	Archive           *ArchiveRead // Optional.
+	Archive           *ArchiveRead    // Optional.
+	Dictionaries      DictionaryCache // Optional.
 	// NeedsOnlyTypes takes each dictionary and each subquery of IN as empty, so the plan must not run.
 	NeedsOnlyTypes bool
 
@@ -77,10 +78,12 @@ type analyzer struct {
 	readsTable, usesProjection bool
 	derivation                 *derivation // Nil outside the query of a materialized view.
 	// database qualifies names. It is that of the session, or of the innermost of viewDepth named queries.
-	database     string
-	viewDepth    int
-	dictionaries map[sql.TableName]*dictionary
-	timeZone     string // See applyTimeZone.
+	database      string
+	viewDepth     int
+	dictionaries  map[sql.TableName]*dictionary
+	lookupCount   int      // Of the calls that read a dictionary.
+	resolvedUUIDs []string // Of each reference to a table or a named query.
+	timeZone      string   // See applyTimeZone.
 }
 
 func newAnalyzer(ctx context.Context, host Host, options Options, reservation expr.Reservation) *analyzer {

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -12,14 +11,12 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/expr"
 )
 
-// indexBytesPerRow stands for the hash table of a dictionary, without the copies of its keys.
-const indexBytesPerRow = 24
+var missingRow = &sql.Literal{Value: uint64(expr.MissingRow)}
 
 // dictionary is the content of a dictionary for one statement, which reads its source once.
 type dictionary struct {
 	definition *schema.Table
 	set        sql.Expression
-	missingRow sql.Expression // The index of the row of defaults.
 }
 
 // lookupKind describes one of the functions that read a dictionary.
@@ -63,7 +60,7 @@ func (b *binder) bindLookup(call *sql.Function, kind lookupKind) (bound, error) 
 	for index, key := range elements {
 		row.Arguments = append(row.Arguments, sql.NewCall(expr.DictionaryKey, key, &sql.Literal{Value: keys[index].Type.String()}))
 	}
-	var value sql.Expression = sql.NewCall("notEquals", row, source.missingRow)
+	var value sql.Expression = sql.NewCall("notEquals", row, missingRow)
 	if err == nil && !kind.isTest {
 		value, err = b.selectAttributes(source, kind, row, listValues(arguments))
 	}
@@ -110,7 +107,7 @@ func (b *binder) selectAttributes(source *dictionary, kind lookupKind, row sql.E
 			return nil, err
 		}
 	}
-	values, tupleType, isMissing := []sql.Expression{}, column.TupleOf(), sql.NewCall("equals", row, source.missingRow)
+	values, tupleType, isMissing := []sql.Expression{}, column.TupleOf(), sql.NewCall("equals", row, missingRow)
 	for position, e := range names {
 		name, err := b.evaluateString(e, "the attribute of a dictionary")
 		if err != nil {
@@ -151,69 +148,4 @@ func (b *binder) internTree(e sql.Expression) (sql.Expression, error) {
 		return nil, err
 	}
 	return b.nodes.getCall(call.(*sql.Function))
-}
-
-// loadDictionary returns the dictionary whose name is the value of a resolved expression.
-func (b *binder) loadDictionary(nameExpression sql.Expression) (*dictionary, error) {
-	text, err := b.evaluateString(nameExpression, "the name of a dictionary")
-	if err != nil {
-		return nil, err
-	}
-	if b.derivation != nil || b.options.ReadsInsertedRows || b.options.isStored {
-		return nil, errcode.New(errcode.NotImplemented, "a dictionary in a materialized view or a projection is not supported; apply it when you read")
-	}
-	name := sql.TableName{Name: text}
-	if database, rest, isQualified := strings.Cut(text, "."); isQualified {
-		name = sql.TableName{Database: database, Name: rest}
-	}
-	if name.Database = cmp.Or(name.Database, b.database); b.dictionaries[name] != nil {
-		return b.dictionaries[name], nil
-	}
-	definition, err := b.host.ResolveTable(b.ctx, name)
-	if errcode.Is(err, errcode.UnknownTable) || err == nil && definition.Engine != schema.DictionaryEngine {
-		return nil, errcode.New(errcode.BadArguments, "dictionary %.600s does not exist", name)
-	}
-	if err != nil {
-		return nil, err
-	}
-	data, err := b.collectDictionary(definition)
-	if err != nil {
-		return nil, err
-	}
-	result := &dictionary{definition: definition, set: b.addData("dictionary", data), missingRow: &sql.Literal{Value: uint64(data.Block.RowCount - 1)}}
-	if !b.options.NeedsOnlyTypes {
-		b.dictionaries[name] = result
-	}
-	return result, nil
-}
-
-func (b *binder) collectDictionary(definition *schema.Table) (Data, error) {
-	// The result of a lookup does not depend on the settings of the SELECT that has it.
-	source := &binder{analyzer: b.analyzer, with: &withScope{settings: b.with.settings}}
-	source.with.settings.AdditionalTableFilters, source.with.settings.JoinUseNulls = "{}", false
-	rows, err := source.expandNamedQuery(definition)
-	if err != nil {
-		return Data{}, err
-	}
-	data := Data{Kind: DictionaryData, Fields: b.getFields(rows)}
-	if data.Block, err = b.collectRows(rows); err != nil {
-		return Data{}, err
-	}
-	keys := column.Block{Vectors: data.Block.Vectors[:len(definition.NamedQuery.KeyNames)]}
-	if err := b.reserveBytes(indexBytesPerRow*data.Block.RowCount + keys.SizeBytes()); err != nil {
-		return Data{}, err
-	}
-	for index, attribute := range definition.Columns {
-		if attribute.Expression == "" {
-			column.AppendDefaults(data.Block.Vectors[index], attribute.Type, 1)
-			continue
-		}
-		value, err := expr.EvaluateText(attribute.Expression, attribute.Type)
-		if err != nil {
-			return Data{}, err
-		}
-		data.Block.Vectors[index].AppendRange(value, 0, 1)
-	}
-	data.Block.RowCount++
-	return data, nil
 }

@@ -129,7 +129,7 @@ func (b *binder) analyzeTable(table *scopeTable, scope Scope) (*Pipeline, []scop
 	if err != nil {
 		return nil, nil, err
 	}
-	if stored.NamedQuery != nil {
+	if b.resolvedUUIDs = append(b.resolvedUUIDs, stored.UUID); stored.NamedQuery != nil {
 		return b.analyzeNamedQuery(table, stored, scope)
 	}
 	if check := b.options.CheckUnscopedRead; check != nil && scope == ThisNode && b.with.settings.ReadScope == settings.ReadScopeAuto {

@@ -226,10 +226,11 @@ const unlimitedRows = ^uint64(0)
 
 // Data is rows that the coordinator has computed and that expressions or joins refer to by name.
 type Data struct {
-	Kind   DataKind
-	Fields []column.Field
-	Block  *column.Block
-	Totals *column.Block // The row of WITH TOTALS of the right side of a join, or nil. The shards do not get it.
+	Kind       DataKind
+	Fields     []column.Field
+	Block      *column.Block
+	Totals     *column.Block    // The row of WITH TOTALS of the right side of a join, or nil. The shards do not get it.
+	Dictionary *DictionaryIndex // Set for DictionaryData.
 }
 
 // DataKind says what a Data value stands for.
