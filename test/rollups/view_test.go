@@ -156,6 +156,18 @@ func TestFilterOfTargetFollowsArrayJoin(t *testing.T) {
 	expectResult(t, node, "SELECT sum(tag) FROM tags WHERE toUInt32(text) = 4", "3")
 }
 
+// The view reads only the second partition, and the source both.
+func TestViewAndSourcePruneTheirOwnPartitions(t *testing.T) {
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	runAll(t, node, "CREATE TABLE source (time DateTime) PARTITION BY toYYYYMMDD(time) ORDER BY time", "INSERT INTO source VALUES ('2020-01-01 00:00:00')",
+		"CREATE MATERIALIZED VIEW copy ENGINE = MergeTree ORDER BY time AS SELECT time FROM source", "INSERT INTO source VALUES ('2020-01-09 00:00:00')")
+	expectResult(t, node, "SELECT count() FROM source WHERE time > '2020-01-08'", "1")
+	expectResult(t, node, "SELECT count() FROM copy WHERE time > '2020-01-08'", "1")
+	runQuery(t, node, "INSERT INTO source VALUES ('2020-01-19 00:00:00')")
+	expectResult(t, node, "SELECT count() FROM copy WHERE time > '2020-01-08'", "2")
+	expectResult(t, node, "SELECT count() FROM source WHERE time > '2020-01-08'", "2")
+}
+
 func TestArchiveOfManyPartitions(t *testing.T) {
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
 	runAll(t, node, createEvents, "CREATE MATERIALIZED VIEW users ENGINE = MergeTree PARTITION BY user ORDER BY tuple() AS SELECT user FROM events",

@@ -10,7 +10,7 @@ import (
 // SelectRange returns snapshot with only the rows of inserts. Release still belongs to snapshot.
 func SelectRange(snapshot *part.Snapshot, inserts schema.InsertRange) *part.Snapshot {
 	result := *snapshot
-	result.ReleasePartition = nil
+	result.ReleasePartition, result.KeyBounds = nil, nil // Both depend on the indexes of the partitions.
 	result.Partitions = slices.DeleteFunc(slices.Clone(snapshot.Partitions), func(p *part.Partition) bool { return p.GetLatestVersion() < inserts.Start })
 	result.RestrictInserts(func(file *part.File) ([]bool, error) {
 		if summary, err := file.Summary(); err != nil || summary.TableVersion < inserts.Start {
