@@ -23,6 +23,9 @@ type insertRun struct {
 	decisions  *insertion.Insertion
 	retryCount int
 	build      func([]insertion.Selection) []builtPart
+	role       reservation.Role
+	// approve, if not nil, decides whether the rows that build has returned for selections are staged.
+	approve func(a *attempt, selections []insertion.Selection, proceed func(isApproved bool))
 	// isCanceled, if not nil, reports that the process of the run, a salvage, has ended.
 	isCanceled func() bool
 	// observe gets each attempt whose commit was answered, and finish the last reply.
@@ -45,7 +48,9 @@ func ignoreReply(replication.Reply) {}
 
 func (r *insertRun) startAttempt() {
 	a := &attempt{startedAt: r.now, completedVersion: r.oracle.completedVersion}
-	r.callLeader(&replication.Request{Reserve: r.decisions.Reserve()}, func(leader *node, grant replication.Reply) {
+	reserve := r.decisions.Reserve()
+	reserve.Role = r.role
+	r.callLeader(&replication.Request{Reserve: reserve}, func(leader *node, grant replication.Reply) {
 		if grant.Outcome != replication.Done {
 			r.finishAttempt(grant)
 			return
@@ -61,20 +66,32 @@ func (r *insertRun) startAttempt() {
 				record.ticketEpoch = cmp.Or(record.ticketEpoch, grant.Ticket.Epoch) // A replay keeps it.
 			}
 		}
-		r.stage(a, func(isStaged bool) {
-			if isStaged && (r.isCanceled == nil || !r.isCanceled()) {
-				r.commit(a)
-				return
-			}
-			// Most writers that fail give their ticket back. One that dies does not.
-			if r.chance(0.98) {
-				leader.submit(&replication.Request{Release: &grant.Ticket}, ignoreReply)
+		if r.approve == nil || selections == nil {
+			r.stage(a, func(isStaged bool) { r.commitOrRelease(a, isStaged) })
+			return
+		}
+		r.approve(a, selections, func(isApproved bool) {
+			if isApproved {
+				r.stage(a, func(isStaged bool) { r.commitOrRelease(a, isStaged) })
 			} else {
-				r.clients.abandonedTickets = append(r.clients.abandonedTickets, grant.Ticket)
+				r.commitOrRelease(a, false)
 			}
-			r.finishAttempt(replication.Reply{Outcome: replication.Refused})
 		})
 	})
+}
+
+func (r *insertRun) commitOrRelease(a *attempt, isStaged bool) {
+	if isStaged && (r.isCanceled == nil || !r.isCanceled()) {
+		r.commit(a)
+		return
+	}
+	// Most writers that fail give their ticket back. One that dies does not.
+	if r.chance(0.98) {
+		a.leader.submit(&replication.Request{Release: &a.reservation.Ticket}, ignoreReply)
+	} else {
+		r.clients.abandonedTickets = append(r.clients.abandonedTickets, a.reservation.Ticket)
+	}
+	r.finishAttempt(replication.Reply{Outcome: replication.Refused})
 }
 
 func (r *insertRun) commit(a *attempt) {

@@ -32,6 +32,7 @@ func (n *node) commitCatalogChange(plan func(*catalogVersion) *catalogVersion) {
 	} else if next := plan(n.catalog.committed); next != nil && n.canReachCatalog() {
 		n.createProposal(next, 0, nil)
 		n.observeCommitted(next)
+		n.startAddedGroups()
 		n.notifyNodes()
 	}
 }
@@ -163,7 +164,7 @@ func (g *group) handleLoggedVersion(reply replication.Reply) {
 		return
 	}
 	g.oracle.completedVersion = max(g.oracle.completedVersion, reply.Version)
-	if !g.catalog.committed.tables[g.shard-1].IsStarted {
+	if !g.catalog.committed.tables[g.shard-1].IsStarted && g.mayStart() {
 		g.pickNode().commitCatalogChange(func(v *catalogVersion) *catalogVersion { return v.planStart(g.shard) })
 	}
 }

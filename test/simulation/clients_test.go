@@ -12,11 +12,12 @@ import (
 )
 
 type clients struct {
-	inserts          []*insert
-	leader           int // The replica that last answered as the leader.
-	runningCount     int
-	abandonedTickets []manifest.Ticket
-	lastCommitAt     time.Duration // When the last commit of an insert or a replay was answered.
+	inserts             []*insert
+	leader              int // The replica that last answered as the leader.
+	runningCount        int
+	abandonedTickets    []manifest.Ticket
+	salvageLookupTicket manifest.Ticket // The last that the writer of a token has seen.
+	lastCommitAt        time.Duration   // When the last commit of an insert or a replay was answered.
 }
 
 // callLeader sends request to the last known leader, or sometimes to any replica, such as a deposed one.
@@ -49,7 +50,7 @@ func (g *group) createInsert() *insert {
 	if g.chance(0.2) {
 		created.window = pick(g.random, manifest.Window{Count: 3}, manifest.Window{Seconds: 1}, manifest.Window{Seconds: 3, Count: 20})
 	}
-	for created.isRouted = true; g.routeInsert(created) != g; {
+	for created.isRouted = !g.profile.grows; created.isRouted && g.routeInsert(created) != g; {
 		created.nonce++
 	}
 	// The TTL drops only whole parts, so the rows that expire are concentrated in one partition.
@@ -100,11 +101,18 @@ func (g *group) startInserts(inserts []*insert, tableVersion uint64, retryCount 
 }
 
 func (g *group) startInsertsWithResults(inserts []*insert, tableVersion uint64, retryCount int, finish func(replication.Reply, *insertion.Insertion)) {
+	run := g.newClientRun(inserts, tableVersion, false, finish)
+	run.retryCount = retryCount
+	run.startAttempt()
+}
+
+// newClientRun returns a run that the caller must start.
+func (g *group) newClientRun(inserts []*insert, tableVersion uint64, isVersionExact bool, finish func(replication.Reply, *insertion.Insertion)) *insertRun {
 	var blocks []manifest.Block
 	for _, i := range inserts {
 		blocks = append(blocks, i.getBlock())
 	}
-	run := &insertRun{group: g, decisions: insertion.New(blocks, tableVersion, false), retryCount: retryCount}
+	run := &insertRun{group: g, decisions: insertion.New(blocks, tableVersion, isVersionExact)}
 	var built []builtPart
 	run.build = func(selections []insertion.Selection) []builtPart {
 		parts := g.buildParts(inserts, selections)
@@ -123,7 +131,7 @@ func (g *group) startInsertsWithResults(inserts []*insert, tableVersion uint64, 
 		finish(reply, run.decisions)
 	}
 	g.clients.runningCount++
-	run.startAttempt()
+	return run
 }
 
 func (g *group) buildParts(inserts []*insert, selections []insertion.Selection) []builtPart {

@@ -70,6 +70,7 @@ func (w *world) converge() {
 	for _, g := range w.groups {
 		g.oracle.checkRows()
 	}
+	w.checkFinalTokens()
 	w.checkIdleRestore()
 }
 

@@ -97,6 +97,8 @@ const (
 
 // disk keeps what a process sees apart from what a power loss leaves.
 type disk struct {
+	retriedBlocks map[manifest.Block]bool // The held inserts that an operator has found in another home of their token.
+
 	id                      uint64
 	state                   diskState
 	journal, durableJournal journalImage

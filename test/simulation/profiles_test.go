@@ -7,6 +7,7 @@ type profile struct {
 	hasVoters   bool  // The nodes are the voters of the catalog.
 	isScripted  bool
 	hasStreams  bool // Producers send streams, and an operator moves, skips and resumes them.
+	grows       bool // The table gets more shards, to which tokens move.
 
 	hasDeletes bool // Statements delete single rows.
 	// Faults of etcd. A rollback is a snapshot restore or keys that are copied back. A silent one is a copy of etcd's

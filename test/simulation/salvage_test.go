@@ -1,15 +1,18 @@
 package simulation
 
 import (
+	"encoding/json"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/insertion"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/protocol/reservation"
 )
 
 const salvageRetryDelay = 200 * time.Millisecond
@@ -34,6 +37,8 @@ type salvageRun struct {
 func (n *node) newSalvageRun(contents map[string][]insertRecord) *salvageRun {
 	n.isSalvaging = true
 	history := replay.History{Table: n.machine.GetSalvageTable(), CanKeyVary: n.canKeyVary || !n.profile.isScripted && n.chance(0.5)}
+	history.Definition = &schema.Table{}
+	mustSucceed(history, json.Unmarshal(history.Table.Definition, history.Definition))
 	r := &salvageRun{node: n, owner: n.process, startedAt: n.now, history: history, contents: maps.Clone(contents), reasons: map[*replay.File]replay.Reason{}}
 	r.replayedRows, r.lacksDelete = map[string][]insertRecord{}, map[string]bool{}
 	for name, records := range contents {
@@ -83,6 +88,10 @@ func (n *node) resolveHeldFiles(isCommand bool) {
 		}
 		file.Inserts = slices.DeleteFunc(file.Inserts, func(insert replay.Insert) bool {
 			rows := r.findRecord(file, insert.Block).share
+			if isCommand && n.disk.retriedBlocks[insert.Block] { // The operator discards what another home has.
+				n.oracle.getRow(rows.key).isSetAside = true
+				return true
+			}
 			return isCommand && (n.oracle.getRow(rows.key).acknowledged == nil || r.isDroppedWithoutOrder(file, rows))
 		})
 		r.files = append(r.files, file)
@@ -132,6 +141,10 @@ func (r *salvageRun) replayBatches(batches []replay.Batch, finish func()) {
 	}
 	run := &insertRun{group: r.group, decisions: insertion.New(blocks, r.history.Table.Version, true)}
 	run.isCanceled = func() bool { return r.process != r.owner }
+	if r.isCommand && r.history.Definition.Growths != nil {
+		run.role = reservation.SalvageWrite
+		run.approve = func(a *attempt, _ []insertion.Selection, proceed func(bool)) { r.checkOtherHomes(batch, a, proceed) }
+	}
 	run.build = func(selections []insertion.Selection) []builtPart {
 		tableVersion := selections[0].TableVersion
 		return r.buildParts(batch.PlanParts(slices.DeleteFunc(selections, func(selection insertion.Selection) bool {

@@ -31,6 +31,7 @@ const (
 var effects = map[string]effect{
 	"DROP PARTITION": dropsRows, "TRUNCATE": dropsRows, "DETACH PARTITION": detachesRows, "ATTACH PARTITION": attachesRows,
 	"ADD COLUMN": changesColumns, "DROP COLUMN": changesColumns, "MODIFY TTL": setsTTL, "REMOVE TTL": removesTTL, deleteStatement: deletesRows,
+	"ADD SHARDS": changesColumns,
 }
 
 // statement is DDL that the catalog has committed.
@@ -85,7 +86,7 @@ func planChange(state *ddl.State, text string, shardCount int) *ddl.Change {
 
 func (w *world) createTable() {
 	const text = "CREATE TABLE t (p UInt8, d DateTime) ENGINE = MergeTree PARTITION BY p ORDER BY p TTL d"
-	first := &catalogVersion{state: ddl.NewState(), tables: slices.Repeat([]*manifest.Table{{}}, len(w.groups))}
+	first := &catalogVersion{state: ddl.NewState()}
 	created := first.applyChange(planChange(first.state, text, len(w.groups)))
 	w.catalog = catalog{committed: created, versions: map[consensus.Head]*catalogVersion{}}
 	w.createProposal(created, 0, consensus.GetDefaultVoters(len(w.groups)))
@@ -99,7 +100,7 @@ func (w *world) createTable() {
 func (v *catalogVersion) applyChange(change *ddl.Change) *catalogVersion {
 	next := &catalogVersion{parent: v, changes: append(slices.Clip(v.changes), change), statements: v.statements}
 	next.state = ddl.NewState().Apply(next.changes...) // A state can have only one successor, and proposals compete.
-	for index := range v.tables {
+	for index := range next.getDefinition().ShardCount {
 		table := next.state.FindTableByUUID(tableUUID).BuildGroupTable(index + 1)
 		next.tables, next.version = append(next.tables, table), table.Version
 	}
@@ -108,7 +109,7 @@ func (v *catalogVersion) applyChange(change *ddl.Change) *catalogVersion {
 
 // planStatement returns the catalog after text, or nil if that changes nothing.
 func (v *catalogVersion) planStatement(text string) *catalogVersion {
-	change := planChange(v.state, text, len(v.tables))
+	change := planChange(v.state, text, maxGrownShardCount)
 	if change == nil {
 		return nil
 	}

@@ -69,6 +69,7 @@ type world struct {
 	holds    []*hold
 
 	groups  []*group
+	tokens  tokens
 	catalog catalog
 	deletes deleteState
 	etcd    etcd
@@ -118,17 +119,23 @@ func newWorld(seed uint64, faults profile) *world {
 	if faults.shardCounts != nil {
 		shardCount = pick(random, faults.shardCounts...)
 	}
-	for index := range shardCount {
-		g := &group{world: w, shard: index + 1}
-		g.oracle = newOracle(g)
-		for replica := range g.nodes {
-			g.nodes[replica] = &node{group: g, replica: replica, disk: newDisk()}
-		}
-		w.groups = append(w.groups, g)
+	for range shardCount {
+		w.appendGroup()
 	}
 	w.deletes.definitions = map[string]schema.Deletes{}
+	w.tokens = tokens{absences: map[tokenHome][]*history{}, replayed: map[schema.BlockID]bool{}}
 	w.createTable()
 	return w
+}
+
+func (w *world) appendGroup() *group {
+	g := &group{world: w, shard: len(w.groups) + 1}
+	g.oracle = newOracle(g)
+	for replica := range g.nodes {
+		g.nodes[replica] = &node{group: g, replica: replica, disk: newDisk()}
+	}
+	w.groups = append(w.groups, g)
+	return g
 }
 
 func (w *world) listNodes() (nodes []*node) {
@@ -241,6 +248,9 @@ func (w *world) runSchedule() {
 	}
 	if w.profile.hasDeletes {
 		w.startDeletes()
+	}
+	if w.profile.grows {
+		w.startGrowth()
 	}
 	w.runFor(pick(w.random, 5*time.Second, 12*time.Second, 25*time.Second))
 	w.stopFaults()

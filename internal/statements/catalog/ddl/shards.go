@@ -52,7 +52,7 @@ func (p *planner) addShards(stored *schema.Table, commands []sql.AlterCommand) e
 		if p.awaitTable(p.state.FindTableByUUID(linked.UUID)); linked.ShardCount == shardCount {
 			continue
 		}
-		table := p.fenceTable(linked.UUID)
+		table := p.changeTable(linked.UUID)
 		for shard := linked.ShardCount + 1; shard <= shardCount; shard++ {
 			table.UnstartedShards = append(slices.Clip(table.UnstartedShards), shard)
 		}

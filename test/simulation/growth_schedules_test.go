@@ -1,0 +1,30 @@
+package simulation
+
+import "testing"
+
+// growthProfiles have no voters, so the catalog never gives up a growth.
+var growthProfiles = []profile{
+	{name: "growth"},
+	{name: "growth and rollbacks", wipe: true, rollback: true, silentRollback: true, emptyDisk: true},
+	{name: "growth and old disks", wipe: true, rollback: true, oldDisk: true},
+	{name: "growth and forks", wipe: true, rollback: true, emptyDisk: true, manyDisks: true, assumeLost: true},
+	{name: "growth and repeated forks", wipe: true, emptyDisk: true, oldDisk: true, manyDisks: true, assumeLost: true},
+	{name: "growth and lost rows", corruptPart: true, loseRows: true},
+	{name: "growth and lost journals", wipe: true, loseJournals: true},
+}
+
+var requiredGrowthOccurrences = []string{
+	"added shard", "token in an added shard", "token in a former home", "completion in a former home", "query", "read across a drop",
+	"fork", "void", "drop", "expired row", "fenced insert",
+}
+
+func newGrowthSchedule(seed uint64) *world {
+	faults := growthProfiles[seed%uint64(len(growthProfiles))]
+	faults.grows, faults.shardCounts = true, []int{1, 1, 2}
+	return newWorld(seed, faults)
+}
+
+// TestGrowthSchedules runs a fifth of -schedules.
+func TestGrowthSchedules(t *testing.T) {
+	runSchedules(t, newGrowthSchedule, max(*scheduleCount/5, 1), requiredGrowthOccurrences)
+}

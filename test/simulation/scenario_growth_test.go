@@ -1,0 +1,122 @@
+package simulation
+
+import (
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/growth"
+)
+
+var growthScenarios = []scenario{
+	{name: "retry-after-growth", run: runRetryAfterGrowth},
+	{name: "attempt-from-before-growth", run: runAttemptFromBeforeGrowth},
+	{name: "query-from-before-growth", run: runQueryFromBeforeGrowth},
+	{name: "reload-during-query", run: runReloadDuringQuery},
+	{name: "salvage-of-moved-token", holdsInserts: true, run: runSalvageOfMovedToken},
+}
+
+const (
+	growthPath = "protocol/growth/rules.go"
+	inTwoHomes = "counts block .* in shards 1 and 2"
+	addShard   = "ALTER TABLE t ADD SHARDS TO 2"
+)
+
+var growthMutations = []mutation{
+	{"growth-former-homes", "retry-after-growth", inTwoHomes, []edit{{"protocol/growth/homes.go", "append(homes.Former, homes.Present), shard", "nil, shard"}}},
+	{"growth-partial", "retry-after-growth", inTwoHomes, []edit{
+		{growthPath, "return len(selection.SavedPartitions)+len(selection.ExpiredPartitions)", "return len(selection.ExpiredPartitions)"},
+	}},
+	{"growth-fence", "attempt-from-before-growth", "planned at version", []edit{
+		{growthPath, "table.ShardCount, table.FenceVersion = shardCount, table.Version", "table.ShardCount = shardCount"},
+	}},
+	{"growth-start", "query-from-before-growth", "shard 2 had acknowledged", []edit{{growthPath, "version = growth.Version", "version = 0"}}},
+	{"growth-read-after-drop", "reload-during-query", inTwoHomes, []edit{{growthPath, "case plannedDropVersion < logged.LastDropVersion:", "case false:"}}},
+	{"growth-stale-read", "reload-during-query", inTwoHomes, []edit{{growthPath, "case plannedDropVersion > logged.LastDropVersion:", "case false:"}}},
+	{"growth-salvage", "salvage-of-moved-token", inTwoHomes, []edit{{"protocol/replay/classify.go", "if history.hasMoved(candidate) {", "if false {"}}},
+	{"growth-replay", "salvage-of-moved-token", inTwoHomes, []edit{{growthPath, "return slices.Delete(homes, index, index+1)", "return nil"}}},
+}
+
+// createMovingToken returns an insert whose token leaves shard 1 when the table gets a second shard.
+func (s *script) createMovingToken(partitionIDs ...string) *insert {
+	created, table := s.createToken(partitionIDs...), &schema.Table{ShardCount: 2, Growths: []schema.Growth{{PreviousShardCount: 1}}}
+	for computed := 0; computed != 2; computed = growth.FindHomes(table, created.getBlock().ID).Present {
+		created.nonce++
+	}
+	return created
+}
+
+func (s *script) attemptToken(i *insert, planned *catalogVersion) (isSaved bool) {
+	var result *bool
+	s.saveToken(i, planned, func(isSaved bool) { result = &isSaved })
+	s.waitFor("the attempt ends", func() bool { return result != nil })
+	return *result
+}
+
+func (s *script) retryToken(i *insert) *insert {
+	s.waitFor("a token is saved", func() bool { return s.attemptToken(i, s.catalog.committed) })
+	return i
+}
+
+func runRetryAfterGrowth(s *script, _, _, _ *node) {
+	whole, partial := s.retryToken(s.createMovingToken("3")), s.retryToken(s.createMovingToken("1", "2"))
+	s.execute(addShard)
+	s.execute("ALTER TABLE t DROP PARTITION 1")
+	s.retryToken(whole)
+	s.retryToken(partial)
+}
+
+func runAttemptFromBeforeGrowth(s *script, _, _, _ *node) {
+	earlier := s.catalog.committed
+	s.execute(addShard)
+	s.attemptToken(s.retryToken(s.createMovingToken("1")), earlier)
+}
+
+// The first shard does not learn of the growth, so the second must not begin to take inserts.
+func runQueryFromBeforeGrowth(s *script, _, _, _ *node) {
+	earlier := s.catalog.committed
+	for _, n := range s.nodes {
+		n.catalogDownUntil = s.now + 3*electionTime
+	}
+	grown := earlier.planStatement(addShard)
+	s.createProposal(grown, 0, nil)
+	s.observeCommitted(grown)
+	s.startAddedGroups()
+	s.runFor(electionTime)
+	added := &script{s.groups[1]}
+	for range replicaCount {
+		added.startAttempt(added.createInsertInto("1"))()
+	}
+	s.newQuery(earlier, false).readShard(s.group)
+	s.runFor(deliveryTime)
+}
+
+// Each query reads the first shard before a drop, and the second after the retry has gone there.
+func runReloadDuringQuery(s *script, r1, r2, r3 *node) {
+	reloaded := s.retryToken(s.createMovingToken("1"))
+	s.execute(addShard)
+	s.retryToken(s.createMovingToken("2"))
+	s.waitForSync(r1, r2, r3)
+	slow := s.newQuery(s.catalog.committed, false)
+	slow.readReplica(r1)
+	s.isolate(r3)
+	s.execute("ALTER TABLE t DROP PARTITION 1")
+	s.retryToken(reloaded)
+	stale := s.newQuery(s.catalog.committed, true)
+	stale.readReplica(r3)
+	stale.readReplica(s.groups[1].nodes[s.groups[1].clients.leader])
+	slow.readShard(s.groups[1])
+	s.runFor(deliveryTime)
+}
+
+// A fork loses two inserts whose tokens then move. The client repeats one, and the operator has to replay the other.
+func runSalvageOfMovedToken(s *script, r1, r2, r3 *node) {
+	r3.crash()
+	retried := s.retryToken(s.createMovingToken("1"))
+	s.retryToken(s.createMovingToken("1"))
+	s.execute(addShard)
+	r2.crash()
+	s.wipeRegistry("")
+	s.restartWithDisk(r1, newDisk())
+	r3.start()
+	s.assumeLost(r3, r1, r2)
+	s.retryToken(retried)
+	r2.start()
+}
