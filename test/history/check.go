@@ -41,6 +41,7 @@ const (
 	ConsumedIsPresent    Promise = "an answer has every record whose offset an earlier answer declared consumed"
 	MessageIsStoredOnce  Promise = "each committed message of a Kafka topic is stored once, and no other"
 	ViewIsExact          Promise = "a materialized view counts each saved insert once, also after its source has lost the rows"
+	TokenOutlivesGrowth  Promise = "each token counts once in every read, before, while and after its table gets more shards"
 	ProcessesSurvive     Promise = "no process crashes"
 )
 
@@ -103,7 +104,7 @@ func Check(history *History) []Violation {
 	}
 	c.checkRestores()
 	c.checkFinalReads()
-	return slices.Concat(c.violations, checkStreams(history), checkKafka(history), checkViews(history))
+	return slices.Concat(c.violations, checkStreams(history), checkKafka(history), checkViews(history), checkGrowth(history))
 }
 
 func (c *checker) indexWrites() {

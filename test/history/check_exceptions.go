@@ -29,7 +29,8 @@ func (c *checker) canBeStale(read *Read) bool {
 
 // isIdempotentRepeat reports whether an earlier attempt can have left statement nothing to do but wait for the shards.
 func (c *checker) isIdempotentRepeat(statement Statement) bool {
-	return statement.isPending() && strings.Contains(statement.Text, " EXISTS ") && slices.ContainsFunc(c.history.Statements, func(earlier Statement) bool {
+	isIdempotent := strings.Contains(statement.Text, " EXISTS ") || strings.Contains(statement.Text, " ADD SHARDS ")
+	return statement.isPending() && isIdempotent && slices.ContainsFunc(c.history.Statements, func(earlier Statement) bool {
 		return earlier.Text == statement.Text && earlier.Start < statement.Start && earlier.Outcome != Refused
 	})
 }

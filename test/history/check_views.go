@@ -8,31 +8,45 @@ import (
 )
 
 // checkViews returns the violations of the promises about the materialized view.
-func checkViews(history *History) (violations []Violation) {
+func checkViews(history *History) []Violation {
+	// A void takes the rows of one partition of a batch, from the source or from the target.
+	voidedCount := countVoidedRows(history, viewSourceName) + countVoidedRows(history, viewTargetName)
+	return checkCountedBatches(history, ViewIsExact, "the view", history.ViewInserts, history.ViewReads, voidedCount)
+}
+
+// checkGrowth returns the violations of the promises about the tables that get more shards.
+func checkGrowth(history *History) []Violation {
+	voidedCount := 0
+	for index := range growingTableCount {
+		voidedCount += countVoidedRows(history, fmt.Sprint(growingTablePrefix, index)) / viewBatchRows
+	}
+	return checkCountedBatches(history, TokenOutlivesGrowth, "a growing table", history.GrowthInserts, history.GrowthReads, voidedCount)
+}
+
+// checkCountedBatches reports under promise each read that lacks or miscounts more than voidedCount saved batches.
+func checkCountedBatches(history *History, promise Promise, subject string, inserts []ViewInsert, reads []ViewRead, voidedCount int) (violations []Violation) {
 	report := func(promise Promise, format string, arguments ...any) {
 		violations = append(violations, Violation{promise, fmt.Sprintf(format, arguments...)})
 	}
 	attemptsByBatch := map[uint64][]Operation{}
-	for _, insert := range history.ViewInserts {
+	for _, insert := range inserts {
 		// Only the retry of a batch that can have been saved is refused for good.
-		isCounted := insert.Code == errcode.BadArguments && slices.ContainsFunc(attemptsByBatch[insert.Batch], func(attempt Operation) bool { return attempt.Outcome != Refused })
+		isCounted := promise == ViewIsExact && insert.Code == errcode.BadArguments && slices.ContainsFunc(attemptsByBatch[insert.Batch], func(attempt Operation) bool { return attempt.Outcome != Refused })
 		if isCounted { // That refusal promises what a success does.
 			insert.Outcome = Succeeded
 		}
 		attemptsByBatch[insert.Batch] = append(attemptsByBatch[insert.Batch], insert.Operation)
 		if insert.Code != 0 && !isCounted && insert.Code != errcode.NetworkError && !insert.HasRetryableStatus {
-			report(ErrorsAreRetryable, "batch %d of the view: %s", insert.Batch, insert.Operation)
+			report(ErrorsAreRetryable, "batch %d of %s: %s", insert.Batch, subject, insert.Operation)
 		}
 	}
-	// A void takes the rows of one partition of a batch, from the source or from the target.
-	voidedCount := countVoidedRows(history, viewSourceName) + countVoidedRows(history, viewTargetName)
-	for _, read := range history.ViewReads {
+	for _, read := range reads {
 		if read.Outcome != Succeeded {
 			continue
 		}
 		for _, batch := range read.Exact {
 			if !slices.ContainsFunc(attemptsByBatch[batch], func(attempt Operation) bool { return attempt.Outcome != Refused && attempt.Start < read.End }) {
-				report(RefusedIsAbsent, "the view has batch %d, whose attempts were refused: %s", batch, read.Operation)
+				report(RefusedIsAbsent, "%s has batch %d, whose attempts were refused: %s", subject, batch, read.Operation)
 			}
 		}
 		var absent []uint64
@@ -45,7 +59,7 @@ func checkViews(history *History) (violations []Violation) {
 			}
 		}
 		if slices.Sort(absent); len(absent)+len(read.Wrong) > voidedCount {
-			report(ViewIsExact, "the view lacks the saved batches %v, and has other totals for %v: %s", absent, read.Wrong, read.Operation)
+			report(promise, "%s lacks the saved batches %v, and has other totals for %v: %s", subject, absent, read.Wrong, read.Operation)
 		}
 	}
 	return violations

@@ -22,6 +22,10 @@ func TestCheckViewsFindsEachViolation(t *testing.T) {
 		for _, violation := range checkViews(&History{ViewInserts: inserts, ViewReads: []ViewRead{test.read}}) {
 			actual += violation.Promise
 		}
+		growthViolations := checkGrowth(&History{GrowthInserts: inserts, GrowthReads: []ViewRead{test.read}})
+		if (growthViolations == nil) != (test.expected == "") {
+			t.Errorf("%+v of a growing table violates %v, expected the counterpart of %q", test.read, growthViolations, test.expected)
+		}
 		if actual != test.expected {
 			t.Errorf("%+v violates %q, expected %q", test.read, actual, test.expected)
 		}

@@ -53,6 +53,11 @@ func RunLocal(ctx context.Context, clusterOptions localcluster.Options, options 
 	}
 	clusterOptions.OnExit = local.recordExit
 	clusterOptions.Configure = func(cluster *config.Config) { cluster.Limits.MemoryMiB = 512 }
+	shardCount := clusterOptions.Shards
+	grows := shardCount > 1 && clusterOptions.Restore != config.RestoreManual && options.PreviousBinary == ""
+	if grows {
+		clusterOptions.Shards = 1
+	}
 	var err error
 	if local.Cluster, err = localcluster.Start(ctx, clusterOptions); err != nil {
 		return nil, err
@@ -63,6 +68,11 @@ func RunLocal(ctx context.Context, clusterOptions localcluster.Options, options 
 			_ = link.listener.Close() // Closing a listener loses nothing.
 		}
 	}()
+	if grows {
+		if err := local.growCluster(ctx, shardCount); err != nil {
+			return nil, err
+		}
+	}
 	if err := local.routeThroughLinks(ctx, clusterOptions.BasePort); err != nil {
 		return nil, err
 	}

@@ -247,6 +247,8 @@ type History struct {
 	KafkaReads     []KafkaRead
 	ViewInserts    []ViewInsert
 	ViewReads      []ViewRead
+	GrowthInserts  []ViewInsert
+	GrowthReads    []ViewRead
 	Faults         []Fault
 	DataLossFaults []DataLossFault
 	// RegistryOutages covers every time at which the registry can be damaged, or unreachable for a node.
@@ -270,6 +272,7 @@ func (h *History) Save(path string) error {
 		encodeLines(encoder, "read", h.Reads), encodeLines(encoder, "forced_restore", h.ForcedRestores),
 		encodeLines(encoder, "stream_answer", h.StreamAnswers), encodeLines(encoder, "stream_read", h.StreamReads),
 		encodeLines(encoder, "kafka_batch", h.KafkaBatches), encodeLines(encoder, "kafka_read", h.KafkaReads),
+		encodeLines(encoder, "growth_insert", h.GrowthInserts), encodeLines(encoder, "growth_read", h.GrowthReads),
 		encodeLines(encoder, "view_insert", h.ViewInserts), encodeLines(encoder, "view_read", h.ViewReads), compressor.Close(), file.Close())
 }
 

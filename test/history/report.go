@@ -69,6 +69,13 @@ func (r *Report) CountEvents() map[string]int {
 		countReply("view read", read.Operation)
 		counts["final: view batches"] = max(counts["final: view batches"], len(read.Exact))
 	}
+	for _, insert := range r.History.GrowthInserts {
+		countReply("growth insert", insert.Operation)
+	}
+	for _, read := range r.History.GrowthReads {
+		countReply("growth read", read.Operation)
+		counts["final: growth batches"] = max(counts["final: growth batches"], len(read.Exact))
+	}
 	for _, statement := range r.History.Statements {
 		countReply(string(statement.Kind), statement.Operation)
 	}

@@ -56,6 +56,7 @@ type runner struct {
 	faultRandom            *rand.Rand
 	// local is nil if others inject the faults of processes, disks and the network.
 	local       *localCluster
+	growth      *growth      // Nil unless a local cluster of several shards restores by itself.
 	upgrade     *upgrade     // Nil without Options.PreviousBinary.
 	kafka       *kafkaSource // Nil unless the cluster is local, and hasStreams.
 	scriptCount int          // Only runDefinitionScript uses it.
@@ -75,6 +76,7 @@ func newRunner(options Options) *runner {
 	options.RoundDuration = cmp.Or(options.RoundDuration, 30*time.Second)
 	r := &runner{options: options, faultRandom: rand.New(rand.NewPCG(options.Seed, 0))}
 	r.history.StartTime = time.Now()
+	r.database = fmt.Sprintf("history_%d", r.history.StartTime.UnixMilli())
 	return r
 }
 
@@ -137,11 +139,14 @@ func (r *runner) runCheck(ctx context.Context, cluster *config.Config, credentia
 	return &Report{History: history, Violations: Check(history)}, ctx.Err()
 }
 
+func (r *runner) formatTableName(index int) string {
+	return fmt.Sprintf("%s.table_%d", r.database, index)
+}
+
 func (r *runner) createTables(ctx context.Context) error {
-	r.database = fmt.Sprintf("history_%d", r.history.StartTime.UnixMilli())
 	statements := []string{"CREATE DATABASE IF NOT EXISTS " + r.database}
 	for index := range tableCount {
-		created := &table{name: fmt.Sprintf("%s.table_%d", r.database, index)}
+		created := &table{name: r.formatTableName(index)}
 		created.newestPartition.Store(permanentPartitionCount + 1)
 		r.tables = append(r.tables, created)
 		statements = append(statements, "CREATE TABLE IF NOT EXISTS "+created.name+" "+tableDefinition)

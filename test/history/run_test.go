@@ -39,6 +39,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			if test.restoreMode == config.RestoreAuto && report.CountEvents()["final: view batches"] == 0 {
 				t.Error("the run has no batch in its view")
 			}
+			if test.restoreMode == config.RestoreAuto && report.CountEvents()["final: growth batches"] == 0 {
+				t.Error("the run has no batch in its growing tables")
+			}
 		})
 	}
 }

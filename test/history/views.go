@@ -26,13 +26,13 @@ const (
 	projectionDefinition = "fragments (SELECT batch_id, partition_key, count(), countIf(payload != toString(value)), sum(value) GROUP BY batch_id, partition_key)"
 )
 
-// ViewInsert is one attempt to insert a batch into the source of the materialized view.
+// ViewInsert is one attempt to insert a batch into the source of the materialized view, or into a growing table.
 type ViewInsert struct {
 	Operation
 	Batch uint64
 }
 
-// ViewRead is a read of the view's target, from FirstBatch on.
+// ViewRead is a read of the view's target, or of the growing tables, from FirstBatch on.
 type ViewRead struct {
 	Operation
 	FirstBatch uint64
@@ -69,23 +69,34 @@ func (r *runner) insertViewBatch(ctx context.Context, random *rand.Rand) {
 	}
 	request := client.Request{Query: "INSERT INTO " + r.database + "." + viewSourceName + " FORMAT TSV", Data: []byte(rows.String()), Token: fmt.Sprint(batch)}
 	for {
-		target := chooseItem(random, r.nodes)
-		insert := ViewInsert{Operation: r.beginOperation(target.Name, false), Batch: batch}
-		replace := appendRecord(&r.recorder, &r.history.ViewInserts, insert)
-		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		_, err := target.http.Execute(requestContext, request)
-		r.finishOperation(requestContext, &insert.Operation, err, isInsertRefusal)
-		cancel()
-		if replace(insert); errcode.Is(err, errcode.BadArguments) || err == nil && random.IntN(3) > 0 || !wait.Sleep(ctx, drawDuration(random, time.Second)) {
+		err := r.sendCountedInsert(ctx, chooseItem(random, r.nodes), request, &r.history.ViewInserts, batch)
+		if errcode.Is(err, errcode.BadArguments) || err == nil && random.IntN(3) > 0 || !wait.Sleep(ctx, drawDuration(random, time.Second)) {
 			return
 		}
 	}
 }
 
+// sendCountedInsert makes one attempt of batch, and appends it to inserts.
+func (r *runner) sendCountedInsert(ctx context.Context, target *node, request client.Request, inserts *[]ViewInsert, batch uint64) error {
+	insert := ViewInsert{Operation: r.beginOperation(target.Name, false), Batch: batch}
+	replace := appendRecord(&r.recorder, inserts, insert)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	_, err := target.http.Execute(ctx, request)
+	r.finishOperation(ctx, &insert.Operation, err, isInsertRefusal)
+	replace(insert)
+	return err
+}
+
 func (r *runner) readView(ctx context.Context, target *node, firstBatch uint64) error {
+	return r.readCountedBatches(ctx, target, fmt.Sprintf("SELECT batch_id, sum(row_count), sum(total), uniqExactMerge(distinct_values) "+
+		"FROM %s.%s WHERE batch_id >= %d GROUP BY batch_id ORDER BY batch_id", r.database, viewTargetName, firstBatch), &r.history.ViewReads, firstBatch)
+}
+
+// readCountedBatches appends the result of query to reads. That has the row count, the sum and the distinct values of each batch from firstBatch.
+func (r *runner) readCountedBatches(ctx context.Context, target *node, query string, reads *[]ViewRead, firstBatch uint64) error {
 	read := ViewRead{FirstBatch: firstBatch}
-	numbers := r.queryNumbers(ctx, target, &read.Operation, fmt.Sprintf("SELECT batch_id, sum(row_count), sum(total), uniqExactMerge(distinct_values) "+
-		"FROM %s.%s WHERE batch_id >= %d GROUP BY batch_id ORDER BY batch_id", r.database, viewTargetName, firstBatch))
+	numbers := r.queryNumbers(ctx, target, &read.Operation, query)
 	for ; len(numbers) >= 4; numbers = numbers[4:] {
 		batch := numbers[0]
 		total := viewBatchRows * (computeViewValue(batch, 0) + computeViewValue(batch, viewBatchRows-1)) / 2
@@ -95,7 +106,7 @@ func (r *runner) readView(ctx context.Context, target *node, firstBatch uint64) 
 			read.Wrong = append(read.Wrong, batch)
 		}
 	}
-	appendRecord(&r.recorder, &r.history.ViewReads, read)
+	appendRecord(&r.recorder, reads, read)
 	return read.getError()
 }
 

@@ -116,6 +116,13 @@ func (r *runner) runClients(ctx context.Context) {
 		startClients(1, 4, 500*time.Millisecond, r.kafka.readRecentRows)
 		startClients(1, 2, 3*time.Second, skipWhileLocked(&r.definitionMutex, r.kafka.moveStream))
 	}
+	if g := r.growth; g != nil {
+		startClients(2, 4, 200*time.Millisecond, g.insertBatch)
+		startClients(1, 4, 500*time.Millisecond, func(ctx context.Context, random *rand.Rand) {
+			_ = g.readBatches(ctx, chooseItem(random, r.nodes)) // Check judges the reply.
+		})
+		startClients(1, 1, time.Second, skipWhileLocked(&r.definitionMutex, g.addShard))
+	}
 	if r.hasViews() {
 		startClients(2, 4, 200*time.Millisecond, r.insertViewBatch)
 		startClients(1, 4, 500*time.Millisecond, r.readRecentViewBatches)
