@@ -17,7 +17,7 @@ import (
 const (
 	// startSeconds is two days before the end of daylight saving time in Lord Howe, where the offset changes by 30 minutes.
 	startSeconds = 1806588000
-	measures     = "count(), sum(cost), uniq(user), uniqExact(user), max(cost), avgIf(cost, kind = 'click'), quantileExact(0.5)(cost)"
+	measures     = "count(), sum(cost), uniq(user), uniqHLL12(user), uniqCombined(13)(user % 300), uniqExact(user), max(cost), avgIf(cost, kind = 'click'), quantileExact(0.5)(cost)"
 )
 
 func createProjectedTable(t *testing.T, node *clustertest.Node, name, zone string) {
@@ -185,5 +185,21 @@ func TestProjectionsInZonesWithDateReversal(t *testing.T) {
 		expectResult(t, node, "SELECT count() FROM "+table+" WHERE t >= 1289097060", "1274")
 		expected := runQuery(t, node, "SELECT countIf(toDate(t) = '2010-11-07' AND toUInt32(t) > 0) FROM "+table)
 		expectResult(t, node, "SELECT count() FROM "+table+" GROUP BY toDate(t) ORDER BY toDate(t) DESC LIMIT 1", expected)
+	}
+}
+
+func TestRangeThatEndsAfterAllRowsReadsOnlyStates(t *testing.T) {
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	createProjectedTable(t, node, "events", "UTC")
+	runQuery(t, node, "INSERT INTO events (time) SELECT toDateTime('2027-05-01 00:00:00') + number % 21 FROM numbers(1000)")
+	const query = "SELECT count() FROM events WHERE time <= '2027-05-01 00:00:20'"
+	for _, hasLaterRow := range []bool{false, true} {
+		materializeAll(t, node, "events")
+		expectResult(t, node, query, "1000")
+		if rowCount := countReadRows(t, node, query); rowCount >= 1000 != hasLaterRow {
+			t.Errorf("the query has read %d rows; the divided minute has a later row: %t", rowCount, hasLaterRow)
+		}
+		runQuery(t, node, "INSERT INTO events (time) VALUES ('2027-05-01 00:00:21')")
+		expectResult(t, node, query, "1000")
 	}
 }

@@ -34,7 +34,7 @@ func resolveHyperLogLog(defaultPrecision uint8) func(call) (*Function, error) {
 			h := &hyperLogLogs{precision: precision}
 			h.algorithm = h
 			return h
-		}}, nil
+		}, newStateBuilder: func() StateBuilder { return &hashLog{buildStates: (&hyperLogLogs{precision: precision}).buildStates} }}, nil
 	}
 }
 
@@ -127,14 +127,74 @@ func (h *hyperLogLogs) merge(target, source *hyperLogLog) {
 
 func (h *hyperLogLogs) encode(buffer []byte, sketch *hyperLogLog) []byte {
 	defer h.deduplicator.release()
-	if h.compact(sketch) {
-		return append(append(buffer, layoutHashes, h.precision), column.NewFixed(sketch.hashes...).Bytes()...)
+	h.compact(sketch)
+	return h.encodeCompacted(buffer, sketch)
+}
+
+func (h *hyperLogLogs) encodeCompacted(buffer []byte, sketch *hyperLogLog) []byte {
+	if sketch.registers == nil {
+		return append(append(buffer, layoutHashes, h.precision), (&column.Fixed[uint64]{Values: sketch.hashes}).Bytes()...)
 	}
 	buffer = append(buffer, layoutRegisters, h.precision)
 	for ranks := sketch.registers; len(ranks) >= 4; ranks = ranks[4:] {
 		buffer = append(buffer, ranks[0]|ranks[1]<<6, ranks[1]>>2|ranks[2]<<4, ranks[2]>>4|ranks[3]<<2)
 	}
 	return buffer
+}
+
+// buildStates implements hashLog.buildStates.
+func (h *hyperLogLogs) buildStates(hashes []uint64, ends []uint32) column.Vector {
+	defer h.deduplicator.release()
+	states, registers, start := column.NewStrings(), make([]uint8, 1<<h.precision), uint32(0)
+	states.Data = column.Grow(states.Data, 2*len(hashes)+3*len(ends))
+	for _, end := range ends {
+		// A prefix usually shows that a large group needs registers, which ignore duplicates.
+		group, prefixCount := hashes[start:end], min(int(end-start), 2*h.getExactLimit())
+		sketch, rest := hyperLogLog{hashes: h.deduplicator.deduplicate(group[:prefixCount])}, group[prefixCount:]
+		if len(sketch.hashes) <= h.getExactLimit() && len(rest) > 0 {
+			sketch.hashes, rest = h.deduplicator.deduplicate(append(sketch.hashes, rest...)), nil
+		}
+		if distinct := sketch.hashes; len(distinct) > h.getExactLimit() {
+			clear(registers)
+			sketch = hyperLogLog{registers: registers}
+			h.addHashes(&sketch, distinct)
+			h.addHashes(&sketch, rest)
+		}
+		if start < end {
+			states.Data = h.encodeCompacted(append(column.Grow(states.Data, 3+len(registers)), sketchVersion), &sketch)
+		}
+		states.FinishValue()
+		start = end
+	}
+	return states
+}
+
+// MergeStates adds the hashes of a small state without allocating a sketch for it. A rollup consists mostly of such states.
+func (h *hyperLogLogs) MergeStates(ids []uint32, states column.Vector) error {
+	encoded, isString := states.(column.StringVector)
+	if !isString {
+		return h.sketches.MergeStates(ids, states)
+	}
+	defer h.deduplicator.release()
+	var source hyperLogLog
+	var buffer []uint64
+	for row, id := range ids {
+		state := encoded.Get(row)
+		usesBuffer := len(state) > 1 && state[1] == layoutHashes && !h.isEmpty(&h.groups[id])
+		if usesBuffer {
+			source.hashes = buffer
+		}
+		if err := h.decodeState(&source, state); err != nil {
+			return rejectState(err)
+		}
+		if usesBuffer {
+			buffer, source.hashes = source.hashes, nil
+			h.updateGroup(id, func(sketch *hyperLogLog) { h.addHashes(sketch, buffer) })
+		} else {
+			h.mergeIntoGroup(id, &source)
+		}
+	}
+	return nil
 }
 
 func (h *hyperLogLogs) decode(sketch *hyperLogLog, layout sketchLayout, payload []byte) (err error) {
@@ -144,18 +204,19 @@ func (h *hyperLogLogs) decode(sketch *hyperLogLog, layout sketchLayout, payload 
 	case payload[0] != h.precision:
 		err = fmt.Errorf("precision %d, expected %d", payload[0], h.precision)
 	case layout == layoutHashes:
-		sketch.hashes, err = h.decodeHashes(payload[1:])
+		sketch.hashes, err = h.decodeHashes(sketch.hashes, payload[1:])
 	default:
 		sketch.registers, err = h.decodeRegisters(payload[1:])
 	}
 	return err
 }
 
-func (h *hyperLogLogs) decodeHashes(data []byte) ([]uint64, error) {
+// decodeHashes reuses the storage of buffer.
+func (h *hyperLogLogs) decodeHashes(buffer []uint64, data []byte) ([]uint64, error) {
 	if len(data) == 0 || len(data)%8 != 0 || len(data)/8 > h.getExactLimit() {
 		return nil, fmt.Errorf("%d bytes of hashes, expected 1 to %d hashes of 8 bytes", len(data), h.getExactLimit())
 	}
-	hashes := allocateValues[uint64](len(data) / 8)[:len(data)/8]
+	hashes := slices.Grow(buffer[:0], len(data)/8)[:len(data)/8]
 	for index := range hashes {
 		hashes[index] = binary.LittleEndian.Uint64(data[8*index:])
 	}

@@ -26,12 +26,14 @@ func (f *Function) NewStateBuilder() StateBuilder {
 	return f.NewAccumulator()
 }
 
-// hashLog builds the states of hashSamples. It sorts the hashes by group at the end, so that a row costs no
+// hashLog builds the states of a distinct count. It sorts the hashes by group at the end, so that a row costs no
 // allocation and no access to the memory of its group.
 type hashLog struct {
 	groupCount int
 	chunks     []*hashChunk
 	hasher     hashtable.Hasher
+	// buildStates returns a state for each of ends, which divide hashes into groups. It can modify hashes.
+	buildStates func(hashes []uint64, ends []uint32) column.Vector
 }
 
 const hashChunkRows = 8192
@@ -79,14 +81,18 @@ func (l *hashLog) GatherStates(ids []uint32) column.Vector {
 		hashChunks.Put(chunk)
 	}
 	l.chunks = nil
+	return l.buildStates(sorted, column.GatherValues(nil, positions, ids))
+}
+
+func buildSampleStates(hashes []uint64, ends []uint32) column.Vector {
 	var deduplicator deduplicator[uint64]
 	defer deduplicator.release()
-	thresholds, elements := slices.Repeat([]uint64{math.MaxUint64}, len(ids)), &column.Fixed[uint64]{Values: sorted[:0]}
-	array, start := &column.Array{Offsets: make([]uint32, 1, len(ids)+1), Elements: elements}, uint32(0)
-	for row, id := range ids {
-		hashes := deduplicator.deduplicate(sorted[start:positions[id]])
-		hashes, thresholds[row] = limitSample(hashes, thresholds[row])
-		elements.Values, start = append(elements.Values, hashes...), positions[id]
+	thresholds, elements := slices.Repeat([]uint64{math.MaxUint64}, len(ends)), &column.Fixed[uint64]{Values: hashes[:0]}
+	array, start := &column.Array{Offsets: make([]uint32, 1, len(ends)+1), Elements: elements}, uint32(0)
+	for row, end := range ends {
+		var sample []uint64
+		sample, thresholds[row] = limitSample(deduplicator.deduplicate(hashes[start:end]), thresholds[row])
+		elements.Values, start = append(elements.Values, sample...), end
 		array.FinishValue()
 	}
 	return &column.Tuple{Fields: []column.Vector{column.NewFixed(thresholds...), array}}

@@ -46,9 +46,17 @@ func (r *fragmentRun) aggregateWithProjection(uncovered operator.Stream, steps [
 func (r *fragmentRun) addCoveredRows(ctx context.Context, read *projection.Read, aggregation *operator.Aggregation) error {
 	r.isScanned.Store(false)
 	defer r.isScanned.Store(true)
-	planned := r.fragment.Source.Projection
+	planned := *r.fragment.Source.Projection
+	if unbounded := planned.Unbounded; unbounded != nil {
+		request := scan.Request{Snapshot: read.Covered, Columns: r.fragment.Source.Columns, Filter: unbounded.Excess.Expression, Counters: &r.counters}
+		if isEmpty, err := scan.IsProvedEmpty(ctx, r.environment, request); err != nil {
+			return err
+		} else if isEmpty {
+			planned.Filter, planned.Remainder = unbounded.Filter, unbounded.Remainder
+		}
+	}
 	if planned.Remainder.Expression != nil {
-		stream, steps, err := r.openScan(r.environment, read.Covered, r.listRemainderSteps())
+		stream, steps, err := r.openScan(r.environment, read.Covered, r.listRemainderSteps(planned.Remainder))
 		if err == nil {
 			stream, err = r.applySteps(r.environment, stream, steps)
 		}
@@ -74,11 +82,11 @@ func (r *fragmentRun) addCoveredRows(ctx context.Context, read *projection.Read,
 	return stream.Run(ctx, func() operator.Consumer { return aggregation.MergeStates })
 }
 
-// listRemainderSteps returns the steps before the aggregation, with the remainder of the projection in their first filter.
-func (r *fragmentRun) listRemainderSteps() []plan.Step {
+// listRemainderSteps returns the steps before the aggregation, with remainder in their first filter.
+func (r *fragmentRun) listRemainderSteps(remainder plan.Expression) []plan.Step {
 	source := r.fragment.Source
 	steps := r.fragment.Steps[:slices.IndexFunc(r.fragment.Steps, hasAggregate)]
-	conditions := []sql.Expression{source.Projection.Remainder.Expression}
+	conditions := []sql.Expression{remainder.Expression}
 	output := column.MapSlice(source.Columns, func(c plan.SourceColumn) string { return c.Name })
 	if len(steps) > 0 && steps[0].Filter != nil {
 		conditions, output, steps = append(conditions, steps[0].Filter.Expression), steps[0].Output, steps[1:]

@@ -21,6 +21,14 @@ type ProjectionRead struct {
 	States []NamedExpression
 	// Remainder, which is optional, selects the rows of the groups that a time range divides. Filter omits those groups.
 	Remainder Expression
+	// Unbounded, which is optional, replaces Filter and Remainder on a replica whose cache covers no row that satisfies its Excess.
+	Unbounded *UnboundedRead
+}
+
+// UnboundedRead takes the periods that upper bounds divide from the states too. Most ranges end at the present, after all covered rows.
+type UnboundedRead struct {
+	Excess            Expression // Selects the rows of those periods after their bounds.
+	Filter, Remainder Expression
 }
 
 // projectionMatcher rewrites the expressions of one aggregation in terms of the columns of one projection.
@@ -30,8 +38,7 @@ type projectionMatcher struct {
 	projection *Projection
 	keyTexts   []string
 	read       ProjectionRead
-	remainders []sql.Expression
-	// remainderSeconds is the total length of the periods that remainders select.
+	// remainderSeconds is the total length of the periods that read.Remainder selects.
 	remainderSeconds uint64
 }
 
@@ -95,27 +102,44 @@ func (m *projectionMatcher) matchConditions() bool {
 	if slices.ContainsFunc(appliedTexts, func(text string) bool { return !slices.Contains(texts, text) }) {
 		return false
 	}
-	var conditions []sql.Expression
+	var conditions, remainders, unboundedConditions, unboundedRemainders, excesses []sql.Expression
 	for index, condition := range m.query.conditions {
 		if slices.Contains(appliedTexts, texts[index]) {
 			continue
 		}
 		rewritten, err := m.rewrite(condition)
+		bound := timeBound{whole: rewritten}
 		if err != nil {
-			rewritten, err = m.rewriteTimeBound(condition)
+			bound, err = m.rewriteTimeBound(condition)
 		}
 		if err != nil {
 			return false
 		}
-		conditions = append(conditions, rewritten)
+		conditions, unboundedConditions = append(conditions, bound.whole), append(unboundedConditions, cmp.Or(bound.wholeAndLast, bound.whole))
+		if bound.divided != nil {
+			remainders = append(remainders, bound.divided)
+		}
+		if bound.wholeAndLast != nil {
+			excesses = append(excesses, sql.NewCall("and", bound.divided, bound.excess))
+		} else if bound.divided != nil {
+			unboundedRemainders = append(unboundedRemainders, bound.divided)
+		}
 	}
-	m.read.Filter = Expression{JoinConjunction(conditions)}
-	if len(m.remainders) == 1 {
-		m.read.Remainder = Expression{m.remainders[0]}
-	} else if m.remainders != nil {
-		m.read.Remainder = Expression{sql.NewCall("or", m.remainders...)}
+	m.read.Filter, m.read.Remainder = Expression{JoinConjunction(conditions)}, joinDisjunction(remainders)
+	if excesses != nil {
+		m.read.Unbounded = &UnboundedRead{joinDisjunction(excesses), Expression{JoinConjunction(unboundedConditions)}, joinDisjunction(unboundedRemainders)}
 	}
 	return true
+}
+
+func joinDisjunction(operands []sql.Expression) Expression {
+	switch len(operands) {
+	case 0:
+		return Expression{}
+	case 1:
+		return Expression{operands[0]}
+	}
+	return Expression{sql.NewCall("or", operands...)}
 }
 
 // useColumn returns the identifier of a column of the projection's StateTable.

@@ -216,12 +216,19 @@ var timeComparisons = map[string]struct {
 	"less": {false, 0, "greater"}, "lessOrEquals": {false, 1, "greaterOrEquals"},
 }
 
-// rewriteTimeBound returns the condition on a time key that selects the periods in which condition holds throughout. It adds the
-// period that contains the bound to the remainders.
-func (m *projectionMatcher) rewriteTimeBound(condition sql.Expression) (sql.Expression, error) {
+// timeBound is a comparison of a time with a constant, in terms of the periods of a time key.
+type timeBound struct {
+	whole sql.Expression // Selects the states of the periods in which the comparison holds throughout.
+	// divided, which is optional, selects the rows of the period that the bound divides.
+	divided sql.Expression
+	// These accompany divided for an upper bound. wholeAndLast adds the states of that period to whole, and excess selects the rows after the bound.
+	wholeAndLast, excess sql.Expression
+}
+
+func (m *projectionMatcher) rewriteTimeBound(condition sql.Expression) (timeBound, error) {
 	call, ok := condition.(*sql.Function)
 	if !ok || timeComparisons[call.Name].mirrored == "" {
-		return nil, errNotInProjection
+		return timeBound{}, errNotInProjection
 	}
 	comparison, timeColumn, constant := timeComparisons[call.Name], call.Arguments[0], call.Arguments[1]
 	if m.query.getTimeKind(timeColumn) == column.KindNothing {
@@ -229,28 +236,31 @@ func (m *projectionMatcher) rewriteTimeBound(condition sql.Expression) (sql.Expr
 	}
 	index, key := m.findTimeKey(timeColumn)
 	if index < 0 || !isSameOnEveryNode(constant) {
-		return nil, errNotInProjection
+		return timeBound{}, errNotInProjection
 	}
 	source, _ := m.query.findColumn(timeColumn)
 	if key.seconds >= hourSeconds && key.hasDateReversal(source.Type.TimeZone) {
-		return nil, errNotInProjection
+		return timeBound{}, errNotInProjection
 	}
 	getPeriod := func(value uint64) sql.Expression { return key.applyTo(newTime(value, source.Type)) }
 	bound, ok := m.evaluateInteger(newCast(constant, source.Type.Base()))
 	// The comparison must see the same value, the bound must not wrap, and neither must the start of the first period.
 	if !ok || !m.isTrue(sql.NewCall("and", sql.NewCall("equals", newTime(bound, source.Type), constant),
 		sql.NewCall("less", constant, newTime(bound+1, source.Type)), sql.NewCall("lessOrEquals", getPeriod(0), getPeriod(bound)))) {
-		return nil, errNotInProjection
+		return timeBound{}, errNotInProjection
 	}
 	bound += comparison.offset
-	isDivided := bound > 0 && m.isTrue(sql.NewCall("equals", getPeriod(bound-1), getPeriod(bound)))
-	if isDivided {
-		m.remainders = append(m.remainders, sql.NewCall("equals", key.applyTo(sql.NewIdentifier(source.Name)), getPeriod(bound)))
-		m.remainderSeconds += key.seconds
+	compareKey := func(operator string) sql.Expression {
+		return sql.NewCall(operator, m.useColumn(index), getPeriod(bound))
 	}
-	operator := "less"
+	if bound == 0 || !m.isTrue(sql.NewCall("equals", getPeriod(bound-1), getPeriod(bound))) {
+		return timeBound{whole: compareKey(map[bool]string{false: "less", true: "greaterOrEquals"}[comparison.isLower])}, nil
+	}
+	m.remainderSeconds += key.seconds
+	divided := sql.NewCall("equals", key.applyTo(sql.NewIdentifier(source.Name)), getPeriod(bound))
 	if comparison.isLower {
-		operator = map[bool]string{false: "greaterOrEquals", true: "greater"}[isDivided]
+		return timeBound{whole: compareKey("greater"), divided: divided}, nil
 	}
-	return sql.NewCall(operator, m.useColumn(index), getPeriod(bound)), nil
+	excess := sql.NewCall("greaterOrEquals", sql.NewIdentifier(source.Name), newTime(bound, source.Type))
+	return timeBound{whole: compareKey("less"), divided: divided, wholeAndLast: compareKey("lessOrEquals"), excess: excess}, nil
 }

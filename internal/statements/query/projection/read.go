@@ -168,7 +168,9 @@ func selectRows(source *part.Snapshot, divisions []*division, getSide func(*divi
 			result.Partitions, flagsByFile[d.sharedFile] = append(result.Partitions, partition), flags
 		}
 	}
-	result.SelectInserts = source.SelectInserts
+	if result.SelectInserts = source.SelectInserts; len(result.Partitions) == len(source.Partitions) {
+		result.KeyBounds = source.KeyBounds
+	}
 	result.RestrictInserts(func(file *part.File) ([]bool, error) { return flagsByFile[file], nil })
 	return result
 }

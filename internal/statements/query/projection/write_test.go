@@ -16,7 +16,7 @@ func BenchmarkBuild(b *testing.B) {
 	p := newTestPartition(b, 1)
 	p.table = parttest.NewEventsTable()
 	p.table.Projections = []schema.Projection{{Name: "minutes", Query: "SELECT advertiser_id, campaign_id, event_date, toStartOfMinute(event_time), " +
-		"count(), countIf(event_type = 'impression'), countIf(event_type = 'click'), sum(cost_micros), uniq(user_id) GROUP BY ALL"}}
+		"count(), countIf(event_type = 'impression'), countIf(event_type = 'click'), sum(cost_micros), uniqHLL12(user_id) GROUP BY ALL"}}
 	for number := range partCount {
 		identity := parttest.NewIdentity(p.table, uint64(number+1), partRows)
 		identity.PartitionID = "all"

@@ -84,25 +84,47 @@ type scanner struct {
 	startingWorker *worker // The one that creates its consumer. It holds startMutex.
 }
 
-// NewStream returns the rows of request. The snapshot must stay valid until the stream has run.
-func NewStream(environment *operator.Environment, request Request) (operator.Stream, error) {
+func newScanner(environment *operator.Environment, request Request) (*scanner, []column.Field, error) {
 	s := &scanner{Request: request, memory: environment.Memory}
 	fields := make([]column.Field, len(request.Columns))
 	for index, source := range request.Columns {
 		if stored := request.Snapshot.Table.FindColumnByID(source.ID); stored == nil || !stored.Type.Equal(source.Type) {
 			if request.Snapshot.Stale { // It can be from before ADD COLUMN, so another replica or a retry can succeed.
-				return operator.Stream{}, errcode.New(errcode.AllReplicasAreStale, "the stale replica lacks column %s", source.TableName)
+				return nil, nil, errcode.New(errcode.AllReplicasAreStale, "the stale replica lacks column %s", source.TableName)
 			}
-			return operator.Stream{}, errcode.New(errcode.NoSuchColumnInTable, "column %s was dropped or changed while the query started", source.TableName)
+			return nil, nil, errcode.New(errcode.NoSuchColumnInTable, "column %s was dropped or changed while the query started", source.TableName)
 		}
 		fields[index] = source.Field
 	}
 	tableLayout, err := layout.Get(request.Snapshot.Table)
 	if err != nil {
-		return operator.Stream{}, err
+		return nil, nil, err
 	}
 	s.defaults, s.partitionKeyColumns = tableLayout, tableLayout.GetPartitionKeyColumns()
-	if err := s.compileConditions(fields, environment.Options); err != nil {
+	return s, fields, s.compileConditions(fields, environment.Options)
+}
+
+// IsProvedEmpty reports whether the ranges of the partitions show that no row satisfies the filter of request. It reads no rows.
+func IsProvedEmpty(ctx context.Context, environment *operator.Environment, request Request) (bool, error) {
+	s, _, err := newScanner(environment, request)
+	if err != nil {
+		return false, err
+	}
+	partitions, err := s.selectPartitions(ctx, 1)
+	for index := 0; index < len(partitions) && err == nil; index++ {
+		var selected []selectedRange
+		getRanges := func(id schema.ColumnID) (part.Ranges, error) { return partitions[index].GetRanges(id), nil }
+		if selected, err = s.newWorker(ctx, nil).prune(getRanges, 1, partitions[index].undecided); len(selected) > 0 {
+			return false, nil
+		}
+	}
+	return err == nil, err
+}
+
+// NewStream returns the rows of request. The snapshot must stay valid until the stream has run.
+func NewStream(environment *operator.Environment, request Request) (operator.Stream, error) {
+	s, fields, err := newScanner(environment, request)
+	if err != nil {
 		return operator.Stream{}, err
 	}
 	s.planReads()
