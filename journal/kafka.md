@@ -40,8 +40,17 @@ With `--compare-http`, after a warm-up, against inserts of 10,000 rows with toke
 | `TSV` | 2.12, 2.39, 2.40 | 1.14, 1.02, 1.04 |
 | `RowBinary` | 1.72, 1.82, 1.85 | 0.88, 0.94, 1.15 |
 
+A later check on acdf20b4 had 2,000,000 rows, and three nodes, a coordinator and the broker on three shared cores. In three runs the ratios were 1.23, 1.09 and 1.06 for `JSONEachRow`,
+0.99, 0.92 and 0.95 for `CSV`, 1.06, 1.18 and 1.07 for `TSV`, and 1.01, 0.97 and 1.00 for `RowBinary`.
+
 Single runs without the warm-up gave 0.69x to 1.56x. In one run each, 500 idle partitions cost a shard 0.04 cores, and the same with live messages built 5 parts a second.
 With `memory_mib = 256`, backlogs of 0.6 to 4 GB in 4 to 300 partitions left a node below 228 MiB.
+
+## Faults
+
+The drill passed with each of these losses and faults, at 300,000 messages for each shard: `rollback` with `kill-leader`, `cut-broker` and `fork`; `wipe` with `freeze-leader` and `fork`;
+`cold-start` with `freeze-broker`; `erase` with `kill-quorum`. The history check consumes a topic under all of its faults. `TestFullDiskKeepsKafkaOffsets` and
+`TestOffsetsWaitForRegistry` cover ClickHouse's issues 5749 and 6414, in which offsets advanced after a failed insert.
 
 ## What went wrong
 

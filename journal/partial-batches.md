@@ -46,11 +46,12 @@ By someone who had not written it.
 every saved row, and the oracle counted the lone epoch start as a lost entry. It now lets a forced start replace a forced branch that has nothing but epoch starts.
 
 **117722 is held, and that remains.** `--from-parts` adopts a batch, `--void-missing` gives it up, and an old disk returns its file. The block ID index was rebuilt from files in between, so nothing shows
-which batch had consumed the offsets. The file is held as `overlap`, and `status` reports it. `mayLackProof` now names that case too.
+which batch had consumed the offsets. The file is held as `overlap`, and `status` reports it. Schedule 280110602 is the same after a fork and a salvage.
+`mayLackProof` now accepts a voided batch as well as a dropped one, if it is held. That widens it, and the case is a known issue.
 
 | A proof that was considered | Why not |
 | --- | --- |
 | The position of the file is in the adopted history | `--from-parts` can adopt files of two branches, so the offsets can belong to another batch. A replay would double them. |
 | The same, within one epoch | A file that was merged after an earlier `--from-parts` can mix branches. |
 | The boundaries of all adopted batches in the manifest | It would grow with every batch. |
-| A scan of all insert records before a replay | It is exact, but the other batch can return from a void too, so the leader needs another stored rule. Not built. |
+| A scan of all insert records before a replay | It is exact, but the other batch can return from a void too, so the leader needs another stored rule, and a view can have counted that batch. Not built. |

@@ -216,14 +216,12 @@ func (o *oracle) isResent(saved *share) bool {
 }
 
 // mayLackProof reports whether the history of a can have forgotten that it has consumed its offsets with the batch of replayed.
-// It must have lost every record of that batch, and the position of a file proves nothing across a fork or --from-parts.
-// Salvage then has to hold the file for the operator.
+// A drop or a void must have removed all rows of that batch, and the position of a file proves nothing across a fork or
+// --from-parts. Salvage then has to hold the file for the operator.
 func (o *oracle) mayLackProof(replayed *share, a *attempt) bool {
 	m := a.leader.applied.model
 	isOfBatch := func(s loggedShare) bool { return s.key.number == replayed.key.number }
-	isVoidedAfterAdoption := m.isRebuilt && replayed.ticketEpoch < o.rebuiltEpoch && slices.ContainsFunc(m.voided, isOfBatch) &&
-		m.consumers[offsetKey{replayed.block.Stream.Name, replayed.block.Stream.From}] == replayed.block.Stream.OffsetRange
-	return m.listShares(replayed.key.number) == nil && (o.hasForked && slices.ContainsFunc(m.removed, isOfBatch) || isVoidedAfterAdoption)
+	return (o.hasForked || m.isRebuilt) && m.listShares(replayed.key.number) == nil && slices.ContainsFunc(slices.Concat(m.removed, m.voided), isOfBatch)
 }
 
 func (m *model) addRemoved(s loggedShare) {
