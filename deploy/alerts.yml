@@ -117,6 +117,25 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses inserts because it is overloaded"
           runbook: First look
+      - alert: LodestoneInsertQueueBehind
+        expr: max by (table) (lodestone_replica_queue_age_seconds) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Inserts into {{ $labels.table }} have waited {{ $value }} s for their shard, so its reads are stale or refused"
+          runbook: The insert queue grows
+      - alert: LodestoneInsertQueueHalfFull
+        expr: lodestone_replica_queued_parts > 36000 or lodestone_replica_queued_bytes > 32 * 2^30
+        labels: {severity: page}
+        annotations:
+          summary: "The insert queue of {{ $labels.table }} in shard {{ $labels.shard }} is half full"
+          runbook: The insert queue grows
+      - alert: LodestoneQueuedInsertsRejected
+        expr: lodestone_replica_rejected_rows > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} acknowledged rows are not in {{ $labels.table }}, because their tokens had been used for other values"
+          runbook: Queued inserts were rejected
       - alert: LodestoneKafkaStalled
         expr: lodestone_kafka_paused + lodestone_kafka_failing > 0
         for: 5m

@@ -119,6 +119,7 @@ func printStatus(output io.Writer, status *admin.ClusterStatus, listsAll bool) e
 		fmt.Fprintf(w, "%s\t%d of %d\t%d of %d\t%s\t%s\t%s\n", sanitizeText(table.Name), table.WritableShardCount, table.ShardCount,
 			table.InSyncReplicaCount, 3*table.ShardCount, formatCount(table.RowCount), formatCount(table.PartCount), humanize.IBytes(table.SizeBytes))
 	}
+	printQueues(w, status.Tables)
 	printZones(w, status.Zones)
 	for index, view := range status.Kafka {
 		if index == 0 {
@@ -128,6 +129,16 @@ func printStatus(output io.Writer, status *admin.ClusterStatus, listsAll bool) e
 	}
 	printShards(w, status.Shards, listsAll || len(status.Shards) <= maxListedCount/3)
 	return w.Flush()
+}
+
+func printQueues(w io.Writer, tables []admin.TableStatus) {
+	header := "\nINSERT QUEUE\tROWS\tSIZE\n"
+	for _, table := range tables {
+		if table.QueuedRowCount > 0 {
+			fmt.Fprintf(w, "%s%s\t%s\t%s\n", header, sanitizeText(table.Name), formatCount(table.QueuedRowCount), humanize.IBytes(table.QueuedBytes))
+			header = ""
+		}
+	}
 }
 
 func printProblems(w io.Writer, problems []admin.Problem, listsAll bool) {

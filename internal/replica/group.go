@@ -36,6 +36,7 @@ type group struct {
 	tasks      *taskGroup
 	salvager   *recovery.Salvager
 	backups    *recovery.Backups
+	deliverer  *recovery.Deliverer
 	files      *partstore.Store
 	conditions conditionCache
 	deletes    deleteWorker
@@ -121,6 +122,7 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 	g.deletes.wakeup, g.deletes.requests = make(chan struct{}, 1), make(chan chan error)
 	recoveryConfig := createRecoveryConfig(g)
 	g.salvager, g.backups = recovery.NewSalvager(recoveryConfig), recovery.NewBackups(recoveryConfig)
+	g.deliverer = recovery.NewDeliverer(recoveryConfig)
 	journaled := g.machine.GetVoteReport().Last
 	g.processEvents(nil)
 	g.waitForDisk()
@@ -268,6 +270,7 @@ func (g *group) observeState() {
 		g.startFetch(fetch)
 	}
 	g.salvager.ObserveState()
+	g.deliverer.ObserveState(status.IsLeader)
 	if g.machine.NeedsStorageProbes() && !g.isProbingReplicas {
 		g.startReplicaProbe()
 	}

@@ -29,6 +29,8 @@ const (
 	// delayedRegistryTimeout is the part of it after which a read accepts registryDelayed as the cause.
 	delayedRegistryTimeout = 8 * time.Second
 	syncRetryDelay         = 100 * time.Millisecond
+	// leaderTimeout is how long a statement that synchronizes waits for a leader.
+	leaderTimeout = 10 * time.Second
 )
 
 // OpenSnapshot returns the parts of this node's shard of a table, at one position. Unless options allow a
@@ -166,7 +168,12 @@ func (g *group) createSnapshot(position manifest.Position, options part.ReadOpti
 	}
 	index = min(index, cmp.Or(options.MaximumIndex, index))
 	snapshot := &part.Snapshot{Table: g.table, Deletes: g.createDeletes(g.table), RowDigest: g.table.Deletes.GetLastVersion(), Index: index, Stale: isStale, ReportCorrupt: g.reportCorrupt}
-	versions := g.acquirePartitions(index, options.IncludeDetached)
+	var versions []*partstore.PartitionVersion
+	if options.SelectsRejected {
+		versions = g.acquireRejectedPartitions(index)
+	} else {
+		versions = g.acquirePartitions(index, options.IncludeDetached)
+	}
 	snapshot.Partitions = make([]*part.Partition, len(versions))
 	for position, version := range versions {
 		snapshot.Partitions[position] = version.Partition
@@ -206,7 +213,7 @@ func (g *group) acquirePartitions(index uint64, includesDetached bool) []*partst
 	hints.inventoryVersions = g.machine.Inventory().AppendVersions(hints.inventoryVersions[:0])
 	versions := g.files.ReacquirePartitions(previous, hints.inventoryVersions)
 	for position, id := range g.machine.Inventory().ListPartitions() {
-		if versions[position] == nil {
+		if versions[position] == nil && !manifest.IsQueuePartition(id) {
 			versions[position] = g.acquirePartition(state.Partitions[id], index, includesDetached)
 		}
 	}
@@ -235,7 +242,7 @@ func (g *group) acquirePartition(expected *manifest.Partition, index uint64, inc
 	}
 	version := g.files.CreatePartition(expected.ID, served[start:end])
 	version.Partition.DetachedCount = detachedCount
-	if g.layout != nil {
+	if g.layout != nil && !manifest.IsQueuePartition(expected.ID) {
 		version.Partition.DeriveBounds = g.layout.GetPartitionBounds
 	}
 	if isWhole {
@@ -252,7 +259,6 @@ func (h *Host) Sync(ctx context.Context, tableUUID string) error {
 		return err
 	}
 	g.checkFiles(ctx)
-	const leaderTimeout = 10 * time.Second
 	for confirmedAt := time.Now(); ; {
 		position, err := h.config.Shards.ReadPosition(ctx, g.id)
 		if err != nil {

@@ -145,6 +145,7 @@ func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 	totals := files.GetTotals()
 	status.PartCount, status.UnmergedPartCount, status.MaxPartsInPartition = totals.FileCount, totals.UnmergedCount, files.GetLargestFileCount()
 	status.RowCount, status.HeldRowCount, status.SizeBytes = totals.RowCount, totals.HeldRowCount, totals.SizeBytes
+	status.Queues, status.Rejected = g.listQueues(), totals.Rejected
 	for missing := range files.IterateMissing {
 		status.MissingPartCount, status.MissingBytes = status.MissingPartCount+1, status.MissingBytes+missing.SizeBytes
 	}
@@ -224,7 +225,8 @@ func (h *Host) listParts(tableUUID, partitionID string, isDetached bool) []PartI
 		}
 		files = slices.DeleteFunc(append(files, retained...), func(file inventory.File) bool {
 			expected := g.machine.Manifest().Partitions[file.Partition]
-			return isDetached != (expected != nil && file.Max <= expected.DetachedThrough) || partitionID != "" && file.Partition != partitionID
+			return isDetached != (expected != nil && file.Max <= expected.DetachedThrough) || partitionID != "" && file.Partition != partitionID ||
+				!isDetached && manifest.IsQueuePartition(file.Partition)
 		})
 		parts = make([]PartInfo, len(files))
 		deletes := g.createDeletes(g.table)

@@ -135,7 +135,7 @@ func (g *group) newClientRun(inserts []*insert, tableVersion uint64, isVersionEx
 }
 
 func (g *group) buildParts(inserts []*insert, selections []insertion.Selection) []builtPart {
-	parts := make([]builtPart, partitionCount)
+	parts := make([]builtPart, len(storedPartitions))
 	for _, selection := range selections {
 		i := inserts[selection.Block]
 		block := i.getBlock()
@@ -147,7 +147,7 @@ func (g *group) buildParts(inserts []*insert, selections []insertion.Selection) 
 			}
 			s := &share{
 				key: i.getKey(selection.Generation, rowSet), insert: i, block: block, partition: partition,
-				attemptID: g.random.Uint64(), rowCount: 1 + g.random.Uint64N(9), version: selection.TableVersion,
+				attemptID: g.random.Uint64(), rowCount: 1 + g.random.Uint64N(9), version: selection.TableVersion, builtAt: g.now,
 			}
 			if g.profile.isScripted {
 				s.rowCount = 1

@@ -56,6 +56,9 @@ func (w *world) converge() {
 		if g.clients.runningCount > 0 {
 			return "an insert gets no answer"
 		}
+		if g.hasQueuedInserts() {
+			return "an insert stays queued"
+		}
 		for _, n := range g.nodes {
 			if staged := n.machine.Inventory().ListStagedFiles(); len(staged) > 0 {
 				return fmt.Sprintf("%s keeps staged file %s", names[n.replica], staged[0].FileName())
@@ -71,6 +74,7 @@ func (w *world) converge() {
 		g.oracle.checkRows()
 	}
 	w.checkFinalTokens()
+	w.checkQueuedInserts()
 	w.checkIdleRestore()
 }
 

@@ -101,7 +101,7 @@ type modelPartition struct {
 
 // model is the oracle's own state after a history. It is immutable, and uses no method of manifest.Manifest.
 type model struct {
-	partitions             [partitionCount]modelPartition
+	partitions             [len(storedPartitions)]modelPartition
 	version                uint64
 	clock                  manifest.InsertClock
 	voided                 []loggedShare
@@ -208,6 +208,8 @@ func (o *oracle) applyEntry(previous *model, entry *manifest.Entry) *model {
 		}
 	case entry.Change != nil:
 		o.applyChange(m, entry)
+	case entry.Dequeue != nil:
+		o.applyDequeue(m, entry)
 	}
 	for _, expired := range entry.Drop {
 		o.applyTTLDrop(m, expired)
@@ -273,9 +275,9 @@ func (o *oracle) applyChange(m *model, entry *manifest.Entry) {
 	if o.applyStreamChange(m, change); change.Version == 0 && change.Consumed != nil {
 		return
 	}
-	for index, id := range partitions {
+	for index, id := range storedPartitions {
 		for _, operation := range change.Operations {
-			if operation.Partition == "" || operation.Partition == id {
+			if operation.Partition == "" || operation.Partition == getKeyPartition(id) {
 				o.applyOperation(m, &m.partitions[index], operation, entry.Position.Index)
 			}
 		}

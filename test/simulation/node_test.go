@@ -53,6 +53,7 @@ type process struct {
 	finishMerge    func() // Of the last merge started. It has no effect once that has ended.
 	mergeStartedAt time.Duration
 	isSalvaging    bool
+	isDelivering   bool
 	// firstConfirmed is the node's copy of the catalog after the first confirmation of this process.
 	firstConfirmed    *catalogVersion
 	isConfirming      bool

@@ -11,9 +11,10 @@ import (
 
 // rowFacts is what has happened to one row set, on any branch.
 type rowFacts struct {
-	acknowledged []*share // The attempts on which an answer to a client has relied.
-	movedTo      []*share // The attempts in other partitions of which a replay was a duplicate.
-	isExpired    bool     // The TTL has removed it.
+	acknowledged []*share      // The attempts on which an answer to a client has relied.
+	movedTo      []*share      // The attempts in other partitions of which a replay was a duplicate.
+	isExpired    bool          // The TTL has removed it.
+	dequeuedAt   time.Duration // When an entry has last removed it from the queue.
 	// remaining holds the copies that were left at damagedAt, when a fault last changed them. That is 0 if none has.
 	remaining []*share
 	damagedAt time.Duration
@@ -91,7 +92,7 @@ func (o *oracle) observeAttempt(inserts []*insert, decisions *insertion.Insertio
 func listConcurrentShares(number uint16, a *attempt) []*loggedShare {
 	shares := a.leader.applied.model.listShares(number)
 	for h := a.leader.applied; h != a.reservedAt; h = h.parent {
-		if h.entry.Change == nil && h.entry.Drop == nil {
+		if h.entry.Change == nil && h.entry.Drop == nil && h.entry.Dequeue == nil {
 			continue
 		}
 		remaining := h.model.listShares(number)
@@ -221,6 +222,7 @@ func (o *oracle) checkRows() {
 			case isPresent[key] || row.isExpired || o.isDropped(s) || slices.ContainsFunc(row.movedTo, o.isDropped):
 			case row.isSetAside && !s.block.Stream.IsZero():
 				o.recordCoverage("batch set aside")
+			case s.builtAt < row.dequeuedAt:
 			case row.isSetAside || o.catalog.isUndetermined(s) || o.isResent(s):
 			case o.isDestroyed(s) && o.mayDestroyRows():
 				o.recordCoverage("row given up")

@@ -8,6 +8,7 @@ type profile struct {
 	isScripted  bool
 	hasStreams  bool // Producers send streams, and an operator moves, skips and resumes them.
 	grows       bool // The table gets more shards, to which tokens move.
+	hasQueue    bool // Clients queue inserts in other shards, and read all shards.
 
 	hasDeletes bool // Statements delete single rows.
 	// Faults of etcd. A rollback is a snapshot restore or keys that are copied back. A silent one is a copy of etcd's

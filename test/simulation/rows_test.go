@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -18,7 +19,12 @@ const partitionCount = 4
 // Rows reach the last partition only by moving there on a retry.
 var partitions = [partitionCount]string{"1", "2", "3", "4"}
 
-func getPartitionIndex(id string) int { return int(id[0] - '1') }
+func getPartitionIndex(id string) int {
+	if len(id) > 1 {
+		return slices.Index(storedPartitions[:], id)
+	}
+	return int(id[0] - '1')
+}
 
 const neverExpires = time.Duration(math.MaxInt64)
 
@@ -35,13 +41,19 @@ type insert struct {
 	shift     int
 	expiresAt time.Duration // Since startTime.
 	stream    schema.StreamRange
+	// origin is set in a queued or rejected copy of it, whose partitions have prefix.
+	origin *insert
+	prefix string
 }
 
 func (i *insert) getPartition(rowSet int) string {
-	return partitions[getPartitionIndex(i.partitions[rowSet])+i.shift]
+	return i.prefix + partitions[getPartitionIndex(i.partitions[rowSet])+i.shift]
 }
 
 func (i *insert) getBlock() manifest.Block {
+	if i.origin != nil {
+		return i.getQueuedBlock()
+	}
 	block, partitionIDs := manifest.Block{Window: i.window}, make([]string, len(i.partitions))
 	for rowSet := range partitionIDs {
 		partitionIDs[rowSet] = i.getPartition(rowSet)
@@ -89,6 +101,8 @@ type share struct {
 	version             uint64         // The table version of the client's reservation.
 	ticketEpoch         manifest.Epoch // The epoch of the client's reservation.
 	isLogged, isRefused bool
+	builtAt             time.Duration
+	isSettled           bool                 // Its home has taken the queued share, or it is kept as rejected.
 	isApproved          bool                 // An operator has replayed it.
 	mayHaveDeletedRow   bool                 // An operator has replayed it without the condition of a DELETE.
 	indexedAt           manifest.InsertClock // The latest at which a replica has read its block ID from a file.

@@ -43,7 +43,7 @@ type statement struct {
 }
 
 func (s statement) affects(rows *share) bool {
-	return dropsRows <= s.effect && s.effect <= attachesRows && rows.version < s.version && (s.partition == "" || s.partition == rows.partition)
+	return dropsRows <= s.effect && s.effect <= attachesRows && rows.version < s.version && (s.partition == "" || s.partition == getKeyPartition(rows.partition))
 }
 
 func describeStatement(text string, version uint64) statement {

@@ -26,6 +26,7 @@ const (
 	indexingEndStep
 	catalogStep
 	confirmationStep
+	deliveryStep
 )
 
 // step describes an event that a scripted scenario can delay or lose.

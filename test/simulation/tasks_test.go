@@ -43,6 +43,7 @@ func (n *node) startTasks(p *process, actions replication.Actions) {
 	if p.machine.CanSalvage() && !p.isSalvaging {
 		n.startSalvage()
 	}
+	n.startDelivery(p)
 }
 
 func (n *node) checkFiles() {

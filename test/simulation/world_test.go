@@ -73,6 +73,7 @@ type world struct {
 	catalog catalog
 	deletes deleteState
 	etcd    etcd
+	queued  queueClients
 
 	// The share of messages that are lost, and of operations that are slow. Both are 0 once the faults stop.
 	lossRate, slowRate float64
@@ -251,6 +252,9 @@ func (w *world) runSchedule() {
 	}
 	if w.profile.grows {
 		w.startGrowth()
+	}
+	if w.profile.hasQueue {
+		w.startQueueClients()
 	}
 	w.runFor(pick(w.random, 5*time.Second, 12*time.Second, 25*time.Second))
 	w.stopFaults()

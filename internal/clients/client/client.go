@@ -100,6 +100,7 @@ type Request struct {
 type Result struct {
 	Body      []byte // Nil from Copy.
 	Stale     bool   // The answer can lack acknowledged inserts.
+	Queued    bool   // The insert waits in another shard than its home.
 	Duplicate bool   // The insert had been saved before.
 	Header    http.Header
 }
@@ -141,6 +142,7 @@ func (c *Client) Copy(ctx context.Context, request Request, w io.Writer) (Result
 	defer response.Body.Close()
 	return Result{
 		Stale:     response.Header.Get(httpwire.HeaderStale) == "1",
+		Queued:    response.Header.Get(httpwire.HeaderQueued) == "1",
 		Duplicate: response.Header.Get(httpwire.HeaderDuplicate) == "1",
 		Header:    response.Header,
 	}, c.copyOutput(ctx, w, response)

@@ -27,6 +27,7 @@ const (
 	HeaderExceptionCode = "X-ClickHouse-Exception-Code"
 	HeaderExceptionTag  = "X-ClickHouse-Exception-Tag"
 	HeaderStale         = "X-Lodestone-Stale"
+	HeaderQueued        = "X-Lodestone-Queued"
 	HeaderDuplicate     = "X-Lodestone-Duplicate"
 )
 

@@ -39,6 +39,9 @@ func (e *Engine) executeWithArchives(ctx context.Context, statement sql.Statemen
 		var archiveError error
 		if wrapped.CheckedSeals[source.UUID], archiveError = e.sealArchivedPartitions(ctx, needed); archiveError == nil && wrapped.CheckedSeals[source.UUID] == 0 {
 			archiveError = e.archiveViews(ctx, source.UUID, needed.SealedPartitionIDs)
+			if archiveError == nil && source.HasInsertQueue() {
+				wrapped.CheckedSeals[source.UUID], archiveError = e.checkSeal(ctx, source.UUID)
+			}
 		}
 		if archiveError != nil {
 			e.releaseSeal(ctx, needed)
@@ -62,14 +65,30 @@ func (e *Engine) sealArchivedPartitions(ctx context.Context, needed *ddl.Archive
 		return 0, err
 	}
 	err := e.config.Catalog.Execute(ctx, &ddl.ArchiveStep{SourceUUID: source.UUID, Action: ddl.AddSeal, SealedPartitionIDs: partitionIDs}, "")
-	if err == nil {
-		source, err = e.findDefinition(source.UUID)
+	if err != nil {
+		return 0, err
 	}
+	version, err := e.checkSeal(ctx, source.UUID)
+	if version == 0 {
+		e.releaseSeal(ctx, needed)
+	}
+	return version, err
+}
+
+// checkSeal returns the version of the seal of a source if its partitions have only archived inserts, and otherwise 0.
+func (e *Engine) checkSeal(ctx context.Context, sourceUUID string) (uint64, error) {
+	source, err := e.findDefinition(sourceUUID)
 	if err != nil || source.Seal == nil {
 		return 0, err
 	}
-	if hasInserts, err := e.hasUnarchivedInserts(ctx, source, source.Seal.PartitionIDs); err != nil || hasInserts {
-		e.releaseSeal(ctx, needed)
+	hasInserts, err := e.hasUnarchivedInserts(ctx, source, source.Seal.PartitionIDs)
+	// Every shard has now logged the seal, and queues no further insert into those partitions. A delivery ignores it.
+	if err == nil && !hasInserts && source.HasInsertQueue() {
+		if err = e.config.Host.DrainQueues(ctx, source); err == nil {
+			hasInserts, err = e.hasUnarchivedInserts(ctx, source, source.Seal.PartitionIDs)
+		}
+	}
+	if err != nil || hasInserts {
 		return 0, err
 	}
 	return source.Seal.Version, nil
@@ -102,6 +121,9 @@ func (e *Engine) archiveViews(ctx context.Context, sourceUUID string, sealedIDs 
 	}
 	// A seal would refuse inserts for as long as a replica is down.
 	if err := e.maintainReplicas(ctx, e.listNodes(source, true), maintenanceRequest{Action: string(sql.SyncReplica), TableUUID: sourceUUID}); err != nil {
+		return err
+	}
+	if err := e.config.Host.DrainQueues(ctx, source); err != nil {
 		return err
 	}
 	if err := e.config.Catalog.Execute(ctx, &ddl.ArchiveStep{SourceUUID: sourceUUID, Action: ddl.BeginArchive, SealedPartitionIDs: sealedIDs}, ""); err != nil {

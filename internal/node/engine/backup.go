@@ -61,6 +61,11 @@ func (x *execution) runBackupCommand(ctx context.Context, statement *sql.AlterTa
 			return err
 		}
 	}
+	if command.Kind == sql.Freeze {
+		if err := x.waitForQueue(ctx, table, statement.Cluster != ""); err != nil {
+			return err
+		}
+	}
 	request := maintenanceRequest{
 		Action: string(command.Kind), PartitionID: partitionID, BackupName: command.BackupName, AllowsNewerRows: x.settings.AllowNonEmptyTables,
 		AllowsDeletedRows: x.settings.AllowDeletedRows,

@@ -76,7 +76,7 @@ func New(config Config) *Engine {
 	e.systemTables = e.defineSystemTables()
 	e.executor = query.New(query.Config{
 		Topology: config.Topology, NodeName: config.NodeName, PeerClient: config.PeerClient, PeerServer: config.PeerServer,
-		Tables: tableResolver{e}, OpenSnapshot: config.Host.OpenSnapshot, MemoryLimitBytes: config.QueryMemoryLimitBytes,
+		Tables: tableResolver{e}, OpenSnapshot: config.Host.OpenSnapshot, Queue: config.Host, MemoryLimitBytes: config.QueryMemoryLimitBytes,
 		Disk: config.QueryDisk, Projections: config.Projections, RunFragment: e.runFragment, FormatVersion: config.Host.GetFormatVersion,
 	})
 	e.kafka = kafka.New(kafka.Config{Services: e.getViewServices(), Topology: config.Topology, Node: e.node,
@@ -98,6 +98,7 @@ func (e *Engine) GetQueryMemory() *operator.Memory { return e.executor.GetMemory
 type Result struct {
 	Stale                     bool // The rows that were read can lack acknowledged inserts.
 	Duplicate                 bool // The rows of an INSERT ... SELECT had been saved before.
+	IsQueued                  bool // They wait in the insert queue.
 	ReadRows, ReadBytes       uint64
 	WrittenRows, WrittenBytes uint64
 	ResultRows                uint64

@@ -118,6 +118,7 @@ func (x *execution) insertSelect(ctx context.Context, statement *sql.Insert) err
 	}
 	saved, err := insert.Commit(ctx)
 	x.result.Duplicate, x.result.WrittenRows, x.result.WrittenBytes, x.result.ResultRows = saved.Duplicate, saved.RowCount, saved.SizeBytes, 0
+	x.result.IsQueued = saved.IsQueued
 	return err
 }
 

@@ -60,6 +60,11 @@ func (x *execution) runSystem(ctx context.Context, statement *sql.System) error 
 		return err
 	}
 	return runForEach(tables, func(table *schema.Table) string { return "table " + ddl.GetName(table).String() }, func(table *schema.Table) error {
+		if statement.Kind == sql.SyncReplica {
+			if err := x.waitForQueue(ctx, table, statement.Cluster != ""); err != nil {
+				return err
+			}
+		}
 		return x.maintain(ctx, table, statement.Cluster != "", maintenanceRequest{Action: string(statement.Kind)})
 	})
 }

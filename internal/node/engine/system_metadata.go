@@ -39,6 +39,7 @@ func (e *Engine) defineSystemTables() map[string]*query.VirtualTable {
 		"merges":             e.defineMerges(),
 		"mutations":          e.defineMutations(),
 		"parts":              e.defineParts(),
+		"insert_queue":       e.defineInsertQueue(),
 		"processes":          e.defineProcesses(),
 		"projections":        e.defineProjections(),
 		"query_log":          e.defineQueryLog(),

@@ -250,7 +250,7 @@ func (v *Inventory) ApplyInsert(state *manifest.Manifest, entry *manifest.Entry)
 		}
 		local.served, local.insertedCount = append(local.served, file), local.insertedCount+1
 		totals := local.totals
-		totals.replace(Totals{}, Totals{FileCount: 1, HeldRowCount: part.RowCount, RowCount: part.RowCount, SizeBytes: part.SizeBytes})
+		totals.replace(Totals{}, Totals{FileCount: 1, HeldRowCount: part.RowCount, RowCount: part.RowCount, SizeBytes: part.SizeBytes, attachedCount: 1})
 		v.recordResults(state, expected, local, totals)
 	}
 }

@@ -33,6 +33,13 @@ func (v *Inventory) GetServed(partition string) (files []File, version uint64) {
 	return nil, 0
 }
 
+// ListServedIn returns the served files within blocks.
+func (v *Inventory) ListServedIn(blocks manifest.Range) []File {
+	served, _ := v.GetServed(blocks.Partition)
+	start := sort.Search(len(served), func(index int) bool { return served[index].Min >= blocks.Min })
+	return served[start:max(start, sort.Search(len(served), func(index int) bool { return served[index].Max > blocks.Max }))]
+}
+
 // CountMergeable returns the number of served files of a partition, without those that are detached, or that a void
 // separates from the previous file. Merges cannot reduce the number of either.
 func (v *Inventory) CountMergeable(state *manifest.Manifest, partitionID string) int {

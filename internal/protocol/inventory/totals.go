@@ -12,9 +12,33 @@ type Totals struct {
 	UnmergedCount       int
 	HeldRowCount        uint64 // Of the served files that are attached.
 	RowCount, SizeBytes uint64 // Of the expected parts that are attached.
+	attachedCount       int
+	// Queued and Rejected are the attached parts of the insert queue, which the other fields omit.
+	Queued, Rejected manifest.Amount
+}
+
+func replaceAmount(total *manifest.Amount, previous, next manifest.Amount) {
+	total.PartCount += next.PartCount - previous.PartCount
+	total.RowCount += next.RowCount - previous.RowCount
+	total.SizeBytes += next.SizeBytes - previous.SizeBytes
+}
+
+// getContribution returns what the partition id, which has the totals t, adds to those of all partitions.
+func (t Totals) getContribution(id string) Totals {
+	amount := manifest.Amount{PartCount: t.attachedCount, RowCount: t.RowCount, SizeBytes: t.SizeBytes}
+	switch {
+	case manifest.IsRejectedPartition(id):
+		return Totals{Rejected: amount}
+	case manifest.IsQueuePartition(id):
+		return Totals{Queued: amount}
+	}
+	return t
 }
 
 func (t *Totals) replace(previous, next Totals) {
+	replaceAmount(&t.Queued, previous.Queued, next.Queued)
+	replaceAmount(&t.Rejected, previous.Rejected, next.Rejected)
+	t.attachedCount += next.attachedCount - previous.attachedCount
 	t.FileCount += next.FileCount - previous.FileCount
 	t.UnmergedCount += next.UnmergedCount - previous.UnmergedCount
 	t.HeldRowCount += next.HeldRowCount - previous.HeldRowCount
@@ -47,7 +71,7 @@ func (v *Inventory) ListFragmented() []string { return v.fragmented.list() }
 
 // computeTotals also sets local.insertedCount.
 func computeTotals(expected *manifest.Partition, local *partition) Totals {
-	totals := Totals{FileCount: len(local.served)}
+	totals := Totals{FileCount: len(local.served), attachedCount: len(expected.GetAttachedParts())}
 	local.insertedCount = 0
 	for _, file := range local.served {
 		if file.Max > expected.DetachedThrough {
@@ -65,23 +89,24 @@ func computeTotals(expected *manifest.Partition, local *partition) Totals {
 
 // recordResults updates what the inventory derives from local, after a change of its files or its expected parts.
 func (v *Inventory) recordResults(state *manifest.Manifest, expected *manifest.Partition, local *partition, totals Totals) {
-	mayMerge := !state.MergesStopped && !expected.MergesStopped
+	mayMerge := !state.MergesStopped && !expected.MergesStopped && !manifest.IsQueuePartition(expected.ID)
 	if totals.UnmergedCount = 0; mayMerge && local.insertedCount > settledPartCount {
 		totals.UnmergedCount = max(min(local.insertedCount, local.countMergeable(expected))-settledPartCount, 0)
 	}
-	if previousCount := local.totals.FileCount; previousCount > 0 {
+	previous, next := local.totals.getContribution(expected.ID), totals.getContribution(expected.ID)
+	if previousCount := previous.FileCount; previousCount > 0 {
 		if v.partitionsByFileCount[previousCount]--; v.partitionsByFileCount[previousCount] == 0 {
 			delete(v.partitionsByFileCount, previousCount)
 		}
 	}
-	if totals.FileCount > 0 {
-		v.partitionsByFileCount[totals.FileCount]++
+	if next.FileCount > 0 {
+		v.partitionsByFileCount[next.FileCount]++
 	}
 	if (local.totals.FileCount > 0) != (totals.FileCount > 0) {
 		v.populated.setMember(expected.ID, totals.FileCount > 0)
 		v.populatedList = nil
 	}
-	v.totals.replace(local.totals, totals)
+	v.totals.replace(previous, next)
 	v.version++
 	local.totals, local.version, local.expectedCount, local.detachedThrough = totals, v.version, len(expected.Parts), expected.DetachedThrough
 	if isFragmented := mayMerge && len(expected.GetAttachedParts()) > 1; isFragmented != local.isFragmented {

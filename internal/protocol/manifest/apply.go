@@ -42,6 +42,8 @@ func (m *Manifest) applyContent(entry *Entry) (changedPartitions []string) {
 	case entry.Refusal != nil:
 		m.addRefusal(*entry.Refusal)
 		return nil
+	case entry.Dequeue != nil:
+		return m.applyDequeue(entry.Dequeue)
 	case entry.Void != nil:
 		return m.applyVoid(entry.Void)
 	default:

@@ -50,11 +50,11 @@ func (b BlockIdentity) HasMovedFrom(written BlockIdentity) bool {
 		written.PartitionSetHash != b.PartitionSetHash && written.PartitionSetHash != 0 && b.PartitionSetHash != 0
 }
 
-// HashPartitionSet returns a nonzero hash of the IDs, whatever their order.
+// HashPartitionSet returns a nonzero hash of the IDs, whatever their order. A queued insert has the hash that it gets in its home.
 func HashPartitionSet(partitionIDs []string) uint32 {
 	var sum uint32
 	for _, id := range partitionIDs {
-		sum += uint32(xxh3.HashString(id))
+		sum += uint32(xxh3.HashString(GetTargetPartition(id)))
 	}
 	return max(sum, 1)
 }

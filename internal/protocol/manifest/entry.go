@@ -23,6 +23,7 @@ type Entry struct {
 	Drop       []Range     `cbor:"8,keyasint,omitempty"` // Parts whose TTL has passed.
 	Void       []Void      `cbor:"9,keyasint,omitempty"` // Parts that an operator declared lost.
 	Change     *Change     `cbor:"10,keyasint,omitempty"`
+	Dequeue    *Dequeue    `cbor:"80,keyasint,omitempty"`
 
 	// Expire states that no ticket of this epoch with a lower sequence will be logged after this entry.
 	Expire uint64 `cbor:"11,keyasint,omitempty"`

@@ -135,6 +135,8 @@ type Summary struct {
 	Views ViewHistory `cbor:"100,keyasint,omitzero"`
 	// DeletedAt is the index of the last change with DeleteRows.
 	DeletedAt uint64 `cbor:"90,keyasint,omitempty"`
+	// Deliveries has the last of each shard. It is replaced, not modified.
+	Deliveries []Delivery `cbor:"80,keyasint,omitempty"`
 }
 
 // New returns the manifest of an empty log.

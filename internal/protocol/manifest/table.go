@@ -61,7 +61,7 @@ type PartitionOperation struct {
 
 // AffectsRows reports whether the operation drops, detaches or attaches partition.
 func (o PartitionOperation) AffectsRows(partition string) bool {
-	return (o.Partition == "" || o.Partition == partition) && o.Kind <= AttachPartition
+	return CoversPartition(o.Partition, partition) && o.Kind <= AttachPartition
 }
 
 // ChangesRows is AffectsRows, and is also true for a delete of some rows of partition.

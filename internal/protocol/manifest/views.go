@@ -60,7 +60,7 @@ func (m *Manifest) ListCountedPartitions(write BlockWrite) (counted, voided []st
 	}
 	for _, id := range write.Partitions {
 		switch tombstone, isFound := m.FindTombstone(id, write.Position.Index); {
-		case !isFound || tombstone.Voided && write.GetRange(id).Min > m.Views.UnknownIndex:
+		case !isFound || IsQueuePartition(id) || tombstone.Voided && write.GetRange(id).Min > m.Views.UnknownIndex:
 		case tombstone.Voided || !tombstone.IsExpired && write.GetRange(id).Min < m.VoidedAt: // The tombstone of a drop replaces that of a void.
 			voided = append(voided, id)
 		default:

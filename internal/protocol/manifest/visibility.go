@@ -5,7 +5,7 @@ import "slices"
 // ChangesVisibility reports whether the entry can drop, delete, void, detach or attach rows.
 func (e *Entry) ChangesVisibility() bool {
 	if e.Change == nil {
-		return len(e.Drop)+len(e.Void) > 0
+		return len(e.Drop)+len(e.Void) > 0 || e.Dequeue != nil
 	}
 	return len(e.Change.Detached)+len(e.Change.Expired) > 0 || slices.ContainsFunc(e.Change.Operations, func(o PartitionOperation) bool { return o.ChangesRows(o.Partition) })
 }

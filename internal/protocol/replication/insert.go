@@ -31,7 +31,7 @@ func (g *Group) describeShard() reservation.Shard {
 func (g *Group) getPartLimit() reservation.PartLimit {
 	return reservation.PartLimit{
 		MaxPartCount: g.config.Limits.MaxPartsInPartition, CountMergeDebt: g.CountMergeDebt,
-		CountWaitingParts: g.countWaitingParts,
+		CountWaitingParts: g.countWaitingParts, Queued: g.inventory.GetTotals().Queued,
 		CountParts: func(partition string) (int, bool) {
 			return g.inventory.CountMergeable(g.manifest, partition), g.areMergesStopped(partition)
 		},

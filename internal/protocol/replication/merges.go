@@ -84,7 +84,7 @@ func (m *mergeState) markApplied(state *manifest.Manifest, entry *manifest.Entry
 
 func (g *Group) areMergesStopped(partition string) bool {
 	state := g.manifest.Partitions[partition]
-	return g.manifest.MergesStopped || state != nil && state.MergesStopped
+	return g.manifest.MergesStopped || state != nil && state.MergesStopped || manifest.IsQueuePartition(partition)
 }
 
 func (g *Group) proposeReplacement(entry *manifest.Entry, w waiter) {
@@ -247,6 +247,7 @@ func (g *Group) continueOptimize() {
 	for _, partition := range g.manifest.ListPartitions() {
 		switch {
 		case request.partition != "" && request.partition != partition.ID || len(getPartsThrough(partition, request.index)) < 2:
+		case manifest.IsQueuePartition(partition.ID):
 		case g.planPartition(partition, g.config.Limits.MergePolicy, request.index):
 			hasProposed = true
 		case !reply.IsPending:

@@ -135,6 +135,9 @@ func (g *Group) startRead(id uint64, read *Read) {
 	if read.ListsDetachedRows {
 		reply.DetachedRows = g.manifest.GetDetachedRows()
 	}
+	if read.ListsBacklogs {
+		reply.Backlogs = g.ListBacklogs()
+	}
 	if read.Streams != nil {
 		if reply.Streams = g.DescribeStreams(*read.Streams); reply.Streams == nil {
 			g.reply(id, refuseTransiently(errcode.TableIsReadOnly, "the leader's copy of the catalog is not at the shard's table version %d", g.manifest.Version))

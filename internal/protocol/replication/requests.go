@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/reservation"
 	"lodestone.example/lodestone.git/internal/protocol/stream"
@@ -33,6 +34,7 @@ type Request struct {
 	Renew *manifest.Ticket `cbor:"30,keyasint,omitempty"`
 	// Refusal logs a manifest.RefusalPeriod.
 	Refusal *Refusal `cbor:"35,keyasint,omitempty"`
+	Dequeue *Dequeue `cbor:"80,keyasint,omitempty"`
 }
 
 // Commit logs parts that two replicas have staged. See reservation.Tickets.Commit.
@@ -56,6 +58,8 @@ type Read struct {
 	ListsDetachedRows bool `cbor:",omitempty"`
 	// Streams, if not nil, asks for Reply.Streams.
 	Streams *stream.Selector `cbor:",omitempty"`
+	// ListsBacklogs asks for Reply.Backlogs.
+	ListsBacklogs bool `cbor:",omitempty"`
 }
 
 // Outcome is the result of a Request.
@@ -99,6 +103,8 @@ type Reply struct {
 	// DetachedRows answers Read.ListsDetachedRows.
 	DetachedRows *manifest.DetachedRows `cbor:"45,keyasint,omitempty"`
 	Streams      *stream.Snapshot       `cbor:"70,keyasint,omitempty"` // Answers Read.Streams.
+	// Backlogs answers Read.ListsBacklogs.
+	Backlogs []insertqueue.Backlog `cbor:"80,keyasint,omitempty"`
 	// ReservedIndex is the last applied index at a Reserve.
 	ReservedIndex uint64 `cbor:"41,keyasint,omitempty"`
 	// SalvageLookupTicket answers a Reserve with the ticket of the leader's last SalvageLookup, or its epoch and sequence 0.
@@ -117,7 +123,7 @@ func (g *Group) Submit(id uint64, request *Request) {
 		l.tickets.Renew(*request.Renew, g.clock.Elapsed)
 	}
 	isWrite := request.Read == nil && request.Release == nil && (request.Reserve != nil || request.Commit != nil ||
-		request.Optimize != nil || request.Drop != nil || request.Void != nil || request.Verify || request.Refusal != nil)
+		request.Optimize != nil || request.Drop != nil || request.Void != nil || request.Verify || request.Refusal != nil || request.Dequeue != nil)
 	refusal, isRefused := g.getRefusal(isWrite)
 	if !isRefused && (request.Reserve != nil || request.Commit != nil) {
 		refusal, isRefused = g.getInsertRefusal()
@@ -140,6 +146,8 @@ func (g *Group) Submit(id uint64, request *Request) {
 		g.startOptimize(id, *request.Optimize, request.OptimizeThrough)
 	case request.Drop != nil:
 		g.proposeDrop(id, request.Drop)
+	case request.Dequeue != nil:
+		g.proposeDequeue(id, request.Dequeue)
 	case request.Verify:
 		g.startVerification(id)
 	case request.Refusal != nil:

@@ -79,7 +79,7 @@ func (g *Group) DescribePartLimit() (message string) {
 	}
 	if g.leadership != nil && g.inventory.GetLargestFileCount() >= limit.MaxPartCount {
 		for partition := range g.manifest.Partitions {
-			if _, refusal := limit.CheckPartCount(partition); refusal != nil {
+			if _, refusal := limit.CheckPartCount(partition); refusal != nil && !manifest.IsQueuePartition(partition) {
 				message = max(message, refusal.Message) // The same one in any map order.
 			}
 		}

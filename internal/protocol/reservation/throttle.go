@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
 const (
@@ -18,6 +19,9 @@ const (
 	backfillPercent = 6
 	// maxThrottleDelay is the Grant.Delay above which the writer has to ask again, so that its delay follows a recent part count.
 	maxThrottleDelay = 3 * time.Second
+	// The insert queue of a table in one shard takes two hours of 10 inserts a second, or seven hours of 50,000 rows a second.
+	maxQueuedParts = 72_000
+	maxQueuedBytes = 64 << 30
 )
 
 // PartLimit bounds the parts that wait for a merge in each partition.
@@ -28,6 +32,7 @@ type PartLimit struct {
 	CountMergeDebt func() int
 	// CountWaitingParts returns the part count that holds a backfill back.
 	CountWaitingParts func(partition string) int
+	Queued            manifest.Amount
 }
 
 // CheckMergeDebt refuses every insert into a table that is at its part limit.
@@ -40,6 +45,12 @@ func (l PartLimit) CheckMergeDebt() *Refusal {
 
 // CheckPartCount refuses a partition at its part limit. interval is the time that a throttled insert into it reserves.
 func (l PartLimit) CheckPartCount(partition string) (interval time.Duration, refusal *Refusal) {
+	if manifest.IsRejectedPartition(partition) { // Those inserts are acknowledged, and leave the queue.
+		return 0, nil
+	}
+	if manifest.IsQueuePartition(partition) {
+		return 0, l.checkQueueSize()
+	}
 	limit := l.MaxPartCount
 	partCount, areMergesStopped := l.CountParts(partition)
 	if areMergesStopped {
@@ -56,6 +67,14 @@ func (l PartLimit) CheckPartCount(partition string) (interval time.Duration, ref
 		return 0, nil
 	}
 	return maxThrottleInterval * time.Duration(partCount-unthrottledCount) / time.Duration(limit-unthrottledCount), nil
+}
+
+func (l PartLimit) checkQueueSize() *Refusal {
+	if l.Queued.PartCount >= maxQueuedParts || l.Queued.SizeBytes >= maxQueuedBytes {
+		return refuse(errcode.TooManyParts, "the insert queue has %d parts and %d MiB, and the limits are %d and %d",
+			l.Queued.PartCount, l.Queued.SizeBytes>>20, maxQueuedParts, maxQueuedBytes>>20)
+	}
+	return nil
 }
 
 // getBackfillInterval returns the time that a batch of a backfill into partition reserves. It rises with the square of the excess,

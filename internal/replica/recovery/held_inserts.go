@@ -11,6 +11,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/replica/peer"
@@ -125,10 +126,14 @@ func (g *Salvager) formatFileID(file *replay.File) string {
 func (p *salvagePass) listHeldInserts(ctx context.Context) (inserts []HeldInsert, err error) {
 	held, err := p.reviewHeldFiles(ctx, func(candidate replay.Candidate, reason replay.Reason) {
 		candidate.IsApproved = true
+		blockID := candidate.Block.ID
+		if manifest.GetQueuedHome(candidate.Shares[0].File.Partition) != 0 {
+			blockID = insertqueue.MaskID(blockID) // That of its token.
+		}
 		insert := HeldInsert{
 			ID: p.formatInsertID(candidate.Block), Reason: replay.ListReasons(candidate, p.history, reason),
 			CanReplay: replay.ClassifyInsert(candidate, p.history).Action == replay.Write,
-			BlockID:   fmt.Sprintf("%x", candidate.Block.ID[:]), TableVersion: candidate.Shares[0].TableVersion, PartitionCount: int(candidate.Block.PartitionCount),
+			BlockID:   fmt.Sprintf("%x", blockID[:]), TableVersion: candidate.Shares[0].TableVersion, PartitionCount: int(candidate.Block.PartitionCount),
 			Stream: candidate.Block.Stream.Name, Offsets: candidate.Block.Stream.OffsetRange,
 		}
 		shares := candidate.ListAbsentShares()

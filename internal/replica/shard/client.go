@@ -50,6 +50,7 @@ type Client struct {
 	routeChecks      sync.Map // The names of the replicas whose relay is being checked.
 	discoveries      singleflight.Group
 	replicaQueries   singleflight.Group
+	backlogPolls     singleflight.Group
 	pendingTransfers sync.Map // Node name to *pendingTransfers.
 }
 

@@ -136,7 +136,7 @@ func getOutcome(result insertion.Result) Outcome {
 		return Outcome{Err: errcode.New(errcode.TooManySimultaneousQueries, "a concurrent insert uses the same deduplication token")}
 	case result.DetachedPartition != "":
 		return Outcome{Err: errcode.New(errcode.BadArguments, "%w: run ATTACH PARTITION ID '%s', or use a new insert_deduplication_token to store them again",
-			ErrDetached, result.DetachedPartition), DetachedPartition: result.DetachedPartition}
+			ErrDetached, manifest.GetTargetPartition(result.DetachedPartition)), DetachedPartition: result.DetachedPartition}
 	}
 	return Outcome{Duplicate: result.Kind == insertion.Duplicate}
 }

@@ -71,6 +71,9 @@ type GroupStatus struct {
 	HasStreams       bool                `json:"has_streams,omitempty"`
 	StreamPause      manifest.PauseCause `json:"stream_pause,omitempty"`
 	MisplacedOffsets string              `json:"misplaced_offsets,omitempty"`
+	// Queues and Rejected describe the insert queue, which the other counts omit.
+	Queues   []QueueStatus   `json:"queues,omitempty"`
+	Rejected manifest.Amount `json:"rejected,omitzero"`
 
 	Version             uint64 `json:"version"`
 	LastIndex           uint64 `json:"last_index"`

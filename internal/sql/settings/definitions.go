@@ -52,6 +52,8 @@ var implementedDefinitions = map[string]definition{
 
 	"read_scope": define(newEnumType(ReadScopeAuto, ReadScopeCluster, ReadScopeReplica), ReadScopeAuto,
 		func(s *Settings) *string { return &s.ReadScope }, "cluster reads all shards, and replica only the data of this node. auto is cluster, but refuses the target of a Distributed table."),
+	"read_rejected_inserts": define(boolType, "0", func(s *Settings) *bool { return &s.ReadRejectedInserts },
+		"1 reads the queued inserts whose token their shard has with other values, in place of the rows of the table."),
 	"select_sequential_consistency": define(boolType, "0", func(s *Settings) *bool { return &s.SelectSequentialConsistency },
 		"1 fails a query that would be answered from data that may be stale."),
 	"fallback_to_stale_replicas_for_distributed_queries": define(staleReadsType, "auto",

@@ -43,6 +43,7 @@ type Settings struct {
 
 	// Queries. A limit of 0 means none, or the default of the server.
 	ReadScope                   string
+	ReadRejectedInserts         bool
 	SelectSequentialConsistency bool
 	FallbackToStaleReplicas     StaleReads
 	SkipUnavailableShards       bool

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -43,6 +44,10 @@ type commitRequest struct {
 	isForwarded bool
 	// isThrottled is false for an insert that can be forwarded, because its sender would make a second attempt while it waits.
 	isThrottled bool
+
+	// rowsMutex is held while a batch reads the rows. It guards isAbandoned and isSelected, which says that a ticket or a forward has had them.
+	rowsMutex               sync.Mutex
+	isAbandoned, isSelected bool
 
 	queueTime time.Time
 	buildTime time.Duration // Of the batch that the request is the first of.
@@ -120,7 +125,7 @@ type combiner struct {
 }
 
 // submit saves request in some batch. Once that batch has started, submit waits for it even if the
-// context of request ends, because the batch reads the request's rows.
+// context of request ends, because the batch reads the request's rows. Only errBypassed abandons the request instead.
 func (c *combiner) submit(request *commitRequest) outcome {
 	key := queueKey{request.Table.UUID, request.Table.Version, request.Shard, request.lane, request.priority > 0}
 	maxWaitTime := request.getRemainingTime() - minSaveTime
@@ -165,6 +170,10 @@ func (c *combiner) submit(request *commitRequest) outcome {
 	c.mutex.Unlock()
 	if index >= 0 {
 		return outcome{err: err}
+	}
+	if errors.Is(context.Cause(request.ctx), errBypassed) {
+		request.abandon()
+		return outcome{err: errBypassed}
 	}
 	<-request.done
 	return request.outcome

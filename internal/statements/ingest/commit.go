@@ -88,6 +88,9 @@ func (i *Insert) saveRows(ctx context.Context) outcome {
 		})
 	}
 	for candidate := range i.hasher.ListTokenIdentities() {
+		if candidate.Refusal != nil && i.canQueue() {
+			continue // Such a table has no record of an earlier release.
+		}
 		if result := i.saveIdentity(ctx, candidate); !errors.Is(result.err, shard.ErrTokenConflict) {
 			return result
 		}
@@ -100,7 +103,7 @@ func (i *Insert) saveIdentity(ctx context.Context, candidate insertid.Identity) 
 	return i.followDefinition(ctx, func() outcome {
 		request := i.makeRequest(candidate)
 		if candidate.Refusal == nil {
-			return i.writeRows(ctx, request)
+			return i.writeOrQueue(ctx, request)
 		}
 		switch result, _ := request.LookUp(ctx, i.service.config.Shards); {
 		case insertid.HasRows(result.Err):

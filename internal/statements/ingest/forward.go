@@ -103,6 +103,7 @@ func (s *Service) commitBuffered(request *commitRequest) outcome {
 	}
 	ctx, cancel := context.WithCancel(request.ctx)
 	defer cancel()
+	request.isSelected = true
 	results := s.startForward(ctx, leader, request)
 	forwarded := waitForForward(results, forwardHedgeDelay)
 	if forwarded.isAnswered {
@@ -140,7 +141,7 @@ func (s *Service) isReachableLeader(ctx context.Context, group manifest.GroupID,
 // so it never starts a later generation, and the local attempt must arrive within the window.
 func (r *commitRequest) canForward() bool {
 	isWindowSafe := r.Window.Count == 0 && r.Window.Seconds > uint64(2*insertTimeout/time.Second)
-	return !r.isForwarded && !r.IsInFormerHome && r.Generation == 0 && r.sizeBytes <= maxForwardedBytes && r.getRemainingTime() > minSaveTime && (r.Window == manifest.Window{} || isWindowSafe)
+	return !r.isForwarded && !r.IsInFormerHome && !r.isQueued() && r.Generation == 0 && r.sizeBytes <= maxForwardedBytes && r.getRemainingTime() > minSaveTime && (r.Window == manifest.Window{} || isWindowSafe)
 }
 
 var (

@@ -57,6 +57,7 @@ type Options struct {
 // Result describes a saved insert.
 type Result struct {
 	Duplicate bool // The rows had been saved before.
+	IsQueued  bool `cbor:"-"` // They wait in another shard than their home.
 	RowCount  uint64
 	SizeBytes uint64 // Of the values in memory.
 }
@@ -86,8 +87,8 @@ type Insert struct {
 	// totalChargedBytes is the expanded size of all rows, including the spilled ones.
 	totalChargedBytes uint64
 
-	relayOutcome   *outcome // Nil unless a replica has answered a relay.
-	lostRelayError error    // See RecordLostRelay.
+	relayOutcome      *outcome // Nil unless a replica has answered a relay.
+	otherAttemptError error    // Says that a lost relay or an abandoned attempt may have saved the rows, or may yet do so.
 
 	// evaluationRefusal is a lack of memory in EvaluateValue, which the reader reports as bad input.
 	evaluationRefusal error

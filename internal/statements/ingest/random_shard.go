@@ -52,17 +52,7 @@ func (s *shardSelector) drawShard(shardCount int, excluded []int, now time.Time)
 }
 
 func (s *Service) getShardSelector(tableUUID string) *shardSelector {
-	selector, exists := s.shardSelectors.Load(tableUUID)
-	if !exists {
-		s.shardSelectors.Range(func(uuid, _ any) bool {
-			if s.config.FindTable(uuid.(string)) == nil {
-				s.shardSelectors.Delete(uuid)
-			}
-			return true
-		})
-		selector, _ = s.shardSelectors.LoadOrStore(tableUUID, &shardSelector{shards: map[int]*identity.ShardHealth{}})
-	}
-	return selector.(*shardSelector)
+	return loadTableState(s, &s.shardSelectors, tableUUID, func() *shardSelector { return &shardSelector{shards: map[int]*identity.ShardHealth{}} })
 }
 
 // selectRandomShard returns a shard of table that is not among refusing, which lacks at least one.

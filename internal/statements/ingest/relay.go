@@ -54,7 +54,8 @@ func (i *Insert) getShareKey(shardNumber int) int {
 func (i *Insert) canRelay() bool {
 	config := &i.service.config
 	return (i.input.Kind == identity.Token || i.input.Kind == identity.Stream) && i.options.Origin == nil && i.getShareKey(i.getKnownShard()) != 0 &&
-		i.getKnownShard() != config.Shard && config.FormatVersion.Get() >= clusterformat.Version4
+		i.getKnownShard() != config.Shard && config.FormatVersion.Get() >= clusterformat.Version4 &&
+		!(i.canQueue() && i.getMonitor().isBypassed(i.getKnownShard()))
 }
 
 // MayBeRelayed reports whether ShouldRelay can be true for some insert.
@@ -90,7 +91,7 @@ func (i *Insert) FinishRelay(result Result, err error) {
 }
 
 // RecordLostRelay says that the replica has not answered, and may have saved the rows or may yet do so.
-func (i *Insert) RecordLostRelay(cause error) { i.lostRelayError = cause }
+func (i *Insert) RecordLostRelay(cause error) { i.otherAttemptError = cause }
 
 // ExplainRefusal returns err, unless that would claim that nothing was saved although a relay was lost.
 func (i *Insert) ExplainRefusal(err error) error {
@@ -101,14 +102,14 @@ func (i *Insert) ExplainRefusal(err error) error {
 }
 
 func (i *Insert) reconcileRelay(local outcome) outcome {
-	if i.lostRelayError == nil {
+	if i.otherAttemptError == nil {
 		return local
 	}
-	return reconcileAttempts(forwardResult{outcome: outcome{err: i.lostRelayError}, isLost: true}, local)
+	return reconcileAttempts(forwardResult{outcome: outcome{err: i.otherAttemptError}, isLost: true}, local)
 }
 
 // hasOtherAttempt reports whether another node can have saved the rows for the same request. See commitRequest.isForwarded.
-func (i *Insert) hasOtherAttempt() bool { return i.options.Origin != nil || i.lostRelayError != nil }
+func (i *Insert) hasOtherAttempt() bool { return i.options.Origin != nil || i.otherAttemptError != nil }
 
 // HasRows reports whether any row has been appended. Only the origin knows what an insert without rows means.
 func (i *Insert) HasRows() bool { return i.result.RowCount > 0 }

@@ -86,6 +86,10 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 		IsBackfill:     requests[0].lane.isBulk,
 		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 			lastSelections = selections
+			for _, request := range requests {
+				request.rowsMutex.Lock()
+				defer request.rowsMutex.Unlock()
+			}
 			return build(ctx, requests, slices.DeleteFunc(slices.Clone(selections), func(selection shard.Selection) bool {
 				exclusions[selection.Block] = requests[selection.Block].acceptSelection(selection)
 				mayBeWritten[selection.Block] = selection.MayBeWritten
@@ -129,13 +133,17 @@ func (r *commitRequest) isVersionExact() bool {
 // the client's retry on another node either precedes this check of the connection, or makes the commit fail.
 func (r *commitRequest) acceptSelection(selection shard.Selection) error {
 	switch {
+	case r.isAbandoned:
+		return errBypassed
 	case selection.MayBeWritten && selection.Generation != r.Generation:
 		return errWindowPassed
 	case r.isForwarded && selection.Generation > 0:
 		return errForwardAfterWindow
 	case len(selection.SavedPartitions) == 0 && r.HasOutdatedLookups(selection.SalvageLookupTicket), r.IsInFormerHome && !growth.HasBegun(selection):
 		return contentid.ErrLookupsOutdated
-	case slices.ContainsFunc(r.partitions, func(partition *partitionRows) bool { return r.Table.Seal.Contains(partition.id) }):
+	case slices.ContainsFunc(r.partitions, func(partition *partitionRows) bool {
+		return r.Table.Seal.Contains(manifest.GetTargetPartition(partition.id))
+	}):
 		return errcode.New(errcode.TableIsReadOnly, "a partition of the insert is being dropped or detached; retry the insert")
 	}
 	if err := r.checkRepeat(selection); err != nil {
@@ -144,6 +152,6 @@ func (r *commitRequest) acceptSelection(selection shard.Selection) error {
 	if r.IsInFormerHome && !growth.MayWriteInFormerHome(selection) {
 		return errExpiredInFormerHome
 	}
-	r.Generation, r.Keys.OriginID = selection.Generation, selection.OriginID
+	r.Generation, r.Keys.OriginID, r.isSelected = selection.Generation, selection.OriginID, true
 	return clientconn.Check(r.ctx)
 }

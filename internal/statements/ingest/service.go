@@ -9,6 +9,7 @@
 //	rows.go       converts, completes and hashes each batch, and splits it by partition
 //	spill.go      writes sorted runs to disk if the rows do not fit in memory
 //	commit.go     selects the identity, from package insertid for a token and from package contentid for content
+//	queue.go      saves an insert with a token in another shard while bypass.go finds its home down or slow
 //	forward.go    sends a small insert to the leader of its shard, where more of them meet
 //	combiner.go   groups the inserts that wait for the same shard
 //	save.go       calls shard.Client.Insert for a group, and leaves out the inserts of disconnected clients
@@ -78,6 +79,12 @@ var (
 	forwardedInserts = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "lodestone_forwarded_inserts_total", Help: "Inserts sent to the leader of their shard to be combined there.",
 	})
+	queuedInserts = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "lodestone_queued_inserts_total", Help: "Inserts that this node has saved in the insert queue of another shard than their home.",
+	})
+	shardBypasses = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "lodestone_shard_bypasses_total", Help: "How often this node has begun to queue the inserts of a shard, by whether that was down or slow.",
+	}, []string{"cause"})
 	builtParts = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "lodestone_built_parts_total", Help: "Parts built from inserts on this node.",
 	})
@@ -98,12 +105,15 @@ type Shards interface {
 
 // Config configures a Service.
 type Config struct {
-	NodeName      string
-	Shard         int // Of which the node is a replica.
-	PeerClient    *peer.Client
-	PeerServer    *peer.Server // New registers the handler of forwarded inserts.
-	Shards        Shards
-	Streams       StreamReader
+	NodeName   string
+	Shard      int // Of which the node is a replica.
+	PeerClient *peer.Client
+	PeerServer *peer.Server // New registers the handler of forwarded inserts.
+	Shards     Shards
+	Streams    StreamReader
+	// QueueShards and CheckHead, which is replica.Host.CheckHead, enable the insert queue.
+	QueueShards   QueueShards
+	CheckHead     func(context.Context, manifest.GroupID) error
 	FormatVersion clusterformat.Source
 	// CheckViews fails if a materialized view of table would fail for rows. It is needed for a table with schema.Rollup.CanFail.
 	CheckViews func(ctx context.Context, table *schema.Table, rows *column.Block) error
@@ -140,6 +150,7 @@ type Service struct {
 	salvageLookupTickets sync.Map      // manifest.GroupID to the last manifest.Ticket that a lookup of a moved token has seen.
 	shardSelectors       sync.Map      // Table UUID to *shardSelector.
 	mixedSeedTables      sync.Map      // The UUIDs of the tables in which an insert has got shard.ErrOtherSeed.
+	shardMonitors        sync.Map      // Table UUID to *shardMonitor.
 }
 
 // New returns a service. It starts no goroutine.
@@ -171,6 +182,21 @@ func New(config Config) (*Service, error) {
 	s.combiner = combiner{maxRunningCount: 2 * int(coreCount), saveBatch: s.saveBatch, countIdleCores: s.scheduler.CountIdleSlots, queues: map[queueKey]*queue{}}
 	forwardMethod.Handle(config.PeerServer, s.handleForward)
 	return s, nil
+}
+
+// loadTableState returns the value of states for a table. Before it creates one, it removes those of dropped tables.
+func loadTableState[State any](s *Service, states *sync.Map, tableUUID string, create func() *State) *State {
+	state, exists := states.Load(tableUUID)
+	if !exists {
+		states.Range(func(uuid, _ any) bool {
+			if s.config.FindTable(uuid.(string)) == nil {
+				states.Delete(uuid)
+			}
+			return true
+		})
+		state, _ = states.LoadOrStore(tableUUID, create())
+	}
+	return state.(*State)
 }
 
 // WatchFences is contentid.Service.WatchFences.

@@ -108,7 +108,9 @@ func (a *attempt) readLocal(deliveredHashes []uint64) (err error) {
 	if len(deliveredHashes) > 0 {
 		a.local.environment.AddData(deliveredHashesName, newHashData(deliveredHashes))
 	}
-	a.aggregation, err = a.local.run(a.ctx, func() error { return a.start(a.pollStatus()) }, func(block *column.Block, fields []column.Field) error {
+	addQueueReport := func() { a.target.addQueueReport(a.local.queueReport.Swap(nil), a.local.isStale.Load()) }
+	defer addQueueReport() // That of a relay.
+	a.aggregation, err = a.local.run(a.ctx, func() error { addQueueReport(); return a.start(a.pollStatus()) }, func(block *column.Block, fields []column.Field) error {
 		if a.target.isStreamed {
 			return a.deliver(block)
 		}
@@ -149,6 +151,7 @@ func (a *attempt) readRemote(deliveredHashes []uint64) error {
 		} else if err != nil {
 			return err
 		}
+		a.target.addQueueReport(message.Queue, message.Status.IsStale)
 		if a.recordStatus(message.Status); message.Status.IsStarted && !isStarted {
 			if isStarted, err = true, a.start(message.Status); err != nil {
 				return err
@@ -272,7 +275,9 @@ func (a *attempt) start(status fragmentStatus) error {
 			return err
 		}
 	}
-	a.target.markStarted()
+	if a.target.markStarted(); a.target.isWhole && a.target.startedCount.Load() == a.target.targetCount {
+		return a.target.checkQueue() // The check at the end would waste the scans.
+	}
 	return nil
 }
 

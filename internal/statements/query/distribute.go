@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/format/nativeblock"
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
@@ -42,6 +43,9 @@ type distribution struct {
 	shardIndexes []int                // The shards that have the source, from 0.
 	// sharedReads is nil if no other read of the statement has to see the same state.
 	sharedReads *tableReads
+	// queueCheck can be nil. isWhole says that the targets are all shards, and no relays.
+	queueCheck *queueCheck
+	isWhole    bool
 	// isStreamed says that rows are passed on as they arrive. Otherwise a target's result is held until it is complete.
 	isStreamed bool
 	// isRepeatable says that replicas with the same rows have the same result.
@@ -68,7 +72,11 @@ func (x *execution) newDistribution(ctx context.Context, source plan.Source, ste
 		if table.ShardCount > shardCount {
 			return nil, nil, errcode.New(errcode.AllConnectionTriesFailed, "table %s has %d shards, but the configuration lists %d", table.Name, table.ShardCount, shardCount)
 		}
-		shardCount = table.ShardCount
+		if shardCount = table.ShardCount; x.session.Settings.ReadRejectedInserts {
+			if err := x.config.FormatVersion.Get().Require(clusterformat.Version4, "read_rejected_inserts"); err != nil {
+				return nil, nil, err
+			}
+		}
 	}
 	for index := range shardCount {
 		d.shardIndexes = append(d.shardIndexes, index)
@@ -157,7 +165,10 @@ func (x *execution) probeUnreadSources(ctx context.Context) error {
 	}
 	x.mutex.Unlock()
 	return operator.RunWorkers(ctx, len(probes), func(ctx context.Context, index int) error {
-		_ = probes[index].run(ctx) // The read reports its own failure, unless a LIMIT makes it unnecessary.
+		// The read reports any other failure itself, unless a LIMIT makes it unnecessary.
+		if err := probes[index].run(ctx); isQueuedInsertsError(err) {
+			return err
+		}
 		return ctx.Err()
 	})
 }
@@ -166,14 +177,21 @@ func (d *distribution) run(ctx context.Context) error {
 	d.mutex.Lock()
 	d.unreadDistributions = slices.DeleteFunc(d.unreadDistributions, func(other *distribution) bool { return other == d })
 	d.mutex.Unlock()
-	if !d.canUseRelays() {
-		return d.runTargets(ctx, d.listTargets())
+	d.queueCheck, d.isWhole = d.newQueueCheck(), !d.canUseRelays()
+	var targets []*target
+	var err error
+	if d.isWhole {
+		targets = d.listTargets()
+	} else {
+		targets, err = d.readThroughRelays(ctx)
 	}
-	remaining, err := d.readThroughRelays(ctx)
-	if err != nil || remaining == nil {
+	if err == nil && (d.isWhole || targets != nil) {
+		err = d.runTargets(ctx, targets)
+	}
+	if err != nil {
 		return err
 	}
-	return d.runTargets(ctx, remaining)
+	return d.checkQueue()
 }
 
 func (d *distribution) runTargets(ctx context.Context, targets []*target) error {

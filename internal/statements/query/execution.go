@@ -46,6 +46,7 @@ type execution struct {
 	trackedMemory *operator.Memory
 	// largeJoinSides lists the RightName of each join whose right side has exceeded the memory.
 	largeJoinSides []string
+	queue          *queueState // Nil on a relay.
 	// leaseContext is the lifetime of the statement's leases.
 	leaseContext  context.Context
 	releaseLeases context.CancelFunc
@@ -121,6 +122,12 @@ func (x *execution) markStale() error {
 	}
 	x.isStale = true
 	return nil
+}
+
+func (x *execution) isMarkedStale() bool {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.isStale
 }
 
 // beginOutput fixes and returns the staleness of the result.

@@ -50,6 +50,7 @@ type Config struct {
 	// OpenSnapshot returns the parts of this node's shard.
 	OpenSnapshot func(ctx context.Context, tableUUID string, options part.ReadOptions) (*part.Snapshot, error)
 	Projections  *projection.Store // Optional.
+	Queue        Queue             // Only a table with an insert queue needs it.
 	// MemoryLimitBytes bounds the memory of all queries on this node. 0 means 384 MiB for each core.
 	MemoryLimitBytes int64
 	// Disk holds what exceeds the memory. If it is nil, such a query fails.

@@ -9,6 +9,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/growth"
+	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
@@ -56,6 +57,7 @@ func (f *fragment) getReadOptions() part.ReadOptions {
 	options := part.ReadOptions{
 		MinimumVersion:            f.Source.Table.Version,
 		WaitForLeader:             f.IsFallback,
+		SelectsRejected:           f.Session.Settings.ReadRejectedInserts,
 		AllowStale:                f.IsFallback && staleReads == settings.StaleReadsAlways,
 		AllowStaleWithoutRegistry: f.IsFallback && staleReads == settings.StaleReadsWithoutRegistry,
 	}
@@ -96,6 +98,7 @@ type fragmentRun struct {
 	isWaitingForDisk, hasWaited   atomic.Bool
 	foundRowCount                 atomic.Int64
 	state                         atomic.Pointer[snapshotState]
+	queueReport                   atomic.Pointer[insertqueue.Report] // Until it is sent.
 }
 
 func (e *Executor) newFragmentRun(ctx context.Context, f *fragment, memory *operator.Memory) *fragmentRun {
@@ -155,7 +158,7 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 				return snapshot.WaitUntilDurable(ctx)
 			}
 		}
-		if err := r.recordState(snapshot); err != nil {
+		if err := cmp.Or(r.recordState(snapshot), r.reportQueue(snapshot)); err != nil {
 			return nil, err
 		}
 		if snapshot, err = r.applyRollups(snapshot); err != nil {

@@ -15,7 +15,7 @@ import (
 
 // openProjection returns nil unless the plan names a projection that this node caches.
 func (r *fragmentRun) openProjection(snapshot *part.Snapshot) *projection.Read {
-	if planned, store := r.fragment.Source.Projection, r.executor.config.Projections; planned != nil && store != nil {
+	if planned, store := r.fragment.Source.Projection, r.executor.config.Projections; planned != nil && store != nil && !r.fragment.Session.Settings.ReadRejectedInserts {
 		return store.OpenRead(planned.ID, snapshot)
 	}
 	return nil

@@ -31,7 +31,7 @@ func (d *distribution) canUseRelays() bool {
 
 // readThroughRelays returns the targets that must still be read directly.
 func (d *distribution) readThroughRelays(ctx context.Context) ([]*target, error) {
-	tree := &distribution{execution: d.execution, fragment: d.fragment, data: d.data, combination: d.combination}
+	tree := &distribution{execution: d.execution, fragment: d.fragment, data: d.data, combination: d.combination, queueCheck: d.queueCheck}
 	var relays []*target
 	for group := range slices.Chunk(d.shardIndexes, int(math.Ceil(math.Sqrt(float64(len(d.shardIndexes)))))) {
 		// Each shard has its own choice of relays, so that their work is spread evenly. It is the relay of its own group.
@@ -74,7 +74,7 @@ func (r *fragmentRun) runRelay(ctx context.Context, emit func(*column.Block, []c
 	if err != nil {
 		return nil, err
 	}
-	d.fragment.MaximumStateBytes = maximumRelayedStateBytes
+	d.fragment.MaximumStateBytes, d.queueCheck = maximumRelayedStateBytes, &queueCheck{}
 	var mutex sync.Mutex
 	d.newConsumer = func() operator.Consumer {
 		return func(block *column.Block) error {
@@ -90,5 +90,6 @@ func (r *fragmentRun) runRelay(ctx context.Context, emit func(*column.Block, []c
 		return nil, err
 	}
 	r.isStale.Store(x.getStatistics().Stale)
+	r.queueReport.Store(d.queueCheck.copyReport())
 	return d.aggregation, nil
 }

@@ -10,7 +10,8 @@ import (
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 )
 
-// This file starts a statement again if others took its memory or it lost a node of its exchange, and the client has seen nothing.
+// This file starts a statement again if others took its memory, it lost a node of its exchange or it lacks queued inserts,
+// and the client has seen nothing.
 
 const (
 	// maximumMemoryRestarts does not count preemptions, which end with the last older statement.
@@ -24,11 +25,17 @@ const (
 
 // runWithRestarts calls run with a new execution until it succeeds or cannot be repeated. It returns the last execution.
 func (e *Executor) runWithRestarts(ctx context.Context, request Request, run func(context.Context, *execution) error) (*execution, error) {
-	s := newSession(request)
+	s, queue := newSession(request), &queueState{}
 	for delayCount, exchangeRestartCount := 0, 0; ; {
 		startTime := time.Now()
-		x, err := e.runExecution(ctx, s, request.Progress, run)
-		switch {
+		x, err := e.runExecution(ctx, s, queue, request.Progress, run)
+		switch queued, isQueued := errors.AsType[*queuedInsertsError](err); {
+		case isQueued && !x.canRestart():
+			return x, errcode.New(errcode.AllReplicasAreStale, "%w", queued)
+		case isQueued:
+			if err := e.waitForQueue(ctx, &s, queue, queued); err != nil {
+				return x, err
+			}
 		case err == nil || ctx.Err() != nil || errcode.IsPermanent(err) || !x.canRestart():
 			return x, err
 		case s.MemoryRestartCount > 0 && time.Since(startTime) >= e.timing.admissionTimeout:
@@ -48,11 +55,11 @@ func (e *Executor) runWithRestarts(ctx context.Context, request Request, run fun
 	}
 }
 
-func (e *Executor) runExecution(ctx context.Context, s session, progress *Progress, run func(context.Context, *execution) error) (*execution, error) {
+func (e *Executor) runExecution(ctx context.Context, s session, queue *queueState, progress *Progress, run func(context.Context, *execution) error) (*execution, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	x := e.newExecution(ctx, s, cancel)
-	if progress != nil {
+	if x.queue, x.isStale = queue, queue.isStale; progress != nil {
 		progress.execution.Store(x)
 	}
 	err := x.environment.Memory.WaitForAdmission(ctx, e.timing.admissionTimeout)

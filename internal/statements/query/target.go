@@ -364,6 +364,11 @@ func (t *target) deliverStreamed(a *attempt, block *column.Block) error {
 	}
 	t.deliveryMutex.Lock()
 	defer t.deliveryMutex.Unlock()
+	if t.owner != a && a.ctx.Err() == nil {
+		if err := t.checkQueue(); err != nil {
+			return err
+		}
+	}
 	if t.owner != a && t.hasUnrepeatableRows() { // The first delivery began while a was started.
 		return errSuperseded
 	}

@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/format/nativeblock"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/expr"
@@ -42,7 +43,9 @@ type report struct {
 	Status fragmentStatus
 	Block  *blockHeader // Set if a block follows.
 	// Offer, if set, is answered with a retention. The replica then keeps its states, and sends none.
-	Offer  *operator.StateSize `cbor:",omitempty"`
+	Offer *operator.StateSize `cbor:",omitempty"`
+	// Queue is in the first report with IsStarted, and for a relay in any up to the last.
+	Queue  *insertqueue.Report `cbor:",omitempty"`
 	IsLast bool
 	// Failure, in the last report, is an error of the statement, which another replica must not be asked to repeat.
 	Failure *statementFailure
@@ -103,6 +106,9 @@ func (r *reporter) send(message report, data []byte) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	message.Status = r.run.getStatus()
+	if message.Status.IsStarted {
+		message.Queue = r.run.queueReport.Swap(nil)
+	}
 	if err := r.stream.Send(message); err != nil {
 		return err
 	}

@@ -102,6 +102,7 @@ type ReadOptions struct {
 	AllowStaleWithoutRegistry bool   // Accept it only while a valid registry cannot be reached.
 	WaitForLeader             bool   // Wait for an election, instead of leaving the read to another replica.
 	IncludeDetached           bool   // Also return the parts of detached partitions.
+	SelectsRejected           bool   // Return the rejected inserts of the insert queue, in place of the rows of the table.
 	MinimumVersion            uint64 // Lowest acceptable schema.Table.Version.
 	// MaximumIndex, if not 0, omits each file with rows of a later log entry. A merged file can also have earlier rows,
 	// so the caller must check Snapshot.RowDigest.

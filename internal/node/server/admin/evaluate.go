@@ -286,6 +286,7 @@ func (e *evaluator) evaluateTable(table tableIdentity) {
 		e.evaluateWritableGroup(location, replicas)
 	}
 	e.evaluateStreams(table)
+	e.evaluateQueue(table, &status)
 	e.status.Tables = append(e.status.Tables, status)
 }
 

@@ -48,6 +48,11 @@ var (
 		newGroupGauge("missing_parts", "Expected parts that the replica lacks.", func(s shard.GroupStatus) float64 { return float64(s.MissingPartCount) }),
 		newGroupGauge("pending_merges", "Logged merges that the replica has not finished.", func(s shard.GroupStatus) float64 { return float64(s.PendingMergeCount) }),
 		newGroupGauge("merge_failing", "1 if a pending merge has failed repeatedly.", func(s shard.GroupStatus) float64 { return convertFlag(s.MergeError != "") }),
+		newGroupGauge("queued_rows", "Rows that wait in this shard for another.", func(s shard.GroupStatus) float64 { return float64(getQueuedTotal(s).RowCount) }),
+		newGroupGauge("queued_parts", "Parts of those rows.", func(s shard.GroupStatus) float64 { return float64(getQueuedTotal(s).PartCount) }),
+		newGroupGauge("queued_bytes", "Size of those parts.", func(s shard.GroupStatus) float64 { return float64(getQueuedTotal(s).SizeBytes) }),
+		newGroupGauge("queue_age_seconds", "How long the oldest queued insert has waited.", func(s shard.GroupStatus) float64 { return getQueuedTotal(s).Age.Seconds() }),
+		newGroupGauge("rejected_rows", "Queued rows whose token their home has with other values.", func(s shard.GroupStatus) float64 { return float64(s.Rejected.RowCount) }),
 		newGroupGauge("salvage_pending", "Parts of a forked history that wait to be replayed.", func(s shard.GroupStatus) float64 { return float64(s.SalvageCount) }),
 		newGroupGauge("salvage_held", "Files with inserts that wait for `lodestone salvage`.", func(s shard.GroupStatus) float64 { return float64(s.UnresolvedSalvageCount) }),
 	}

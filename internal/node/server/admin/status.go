@@ -95,6 +95,10 @@ type TableStatus struct {
 	PartCount          int    `json:"part_count"`
 	SizeBytes          uint64 `json:"size_bytes"`
 	MissingBytes       uint64 `json:"missing_bytes"` // What all replicas together have yet to fetch.
+	// These describe the insert queue, which RowCount and SizeBytes omit.
+	QueuedRowCount   uint64 `json:"queued_row_count"`
+	QueuedBytes      uint64 `json:"queued_bytes"`
+	RejectedRowCount uint64 `json:"rejected_row_count"`
 }
 
 // ShardStatus is one shard, over all tables.

@@ -215,7 +215,7 @@ func (x *statement) runInsert(parsed *sql.Insert, dataPrefix string) error {
 	if result.RowCount == 0 && !hasContent && !isStream {
 		return errcode.New(errcode.NoDataToInsert, "the INSERT has no data")
 	}
-	x.result = engine.Result{Duplicate: result.Duplicate, WrittenRows: result.RowCount, WrittenBytes: result.SizeBytes}
+	x.result = engine.Result{Duplicate: result.Duplicate, IsQueued: result.IsQueued, WrittenRows: result.RowCount, WrittenBytes: result.SizeBytes}
 	x.recordResult(x.result)
 	return nil
 }
@@ -297,6 +297,9 @@ func (x *statement) execute(parsed sql.Statement) error {
 func (x *statement) recordResult(result engine.Result) {
 	if result.Stale {
 		x.response.setHeader(httpwire.HeaderStale, "1")
+	}
+	if result.IsQueued {
+		x.response.setHeader(httpwire.HeaderQueued, "1")
 	}
 	if result.Duplicate {
 		x.response.setHeader(httpwire.HeaderDuplicate, "1")

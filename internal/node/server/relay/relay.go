@@ -107,11 +107,12 @@ func (r *Relay) Send(ctx context.Context, insert *ingest.Insert, admission *inge
 		unreachableInserts.Inc()
 		return false
 	}
+	ctx, finishWatch := insert.WatchShard(ctx, shardNumber)
 	answer, hasSentData, err := r.callReplica(ctx, nodeName, &request{
 		Origin: origin, User: session.User, Database: session.Database, Settings: session.Settings, Parameters: session.Parameters,
 		QueryText: session.QueryText, Input: input, SizeBytes: int64(len(data)),
 	}, data)
-	switch hasFailed := errors.Is(err, peer.ErrTransport) || errors.Is(err, peer.ErrNotSent); {
+	switch hasFailed := finishWatch(err) || errors.Is(err, peer.ErrTransport) || errors.Is(err, peer.ErrNotSent); {
 	case hasFailed && hasSentData:
 		lostInserts.Inc()
 		insert.RecordLostRelay(err)

@@ -172,7 +172,7 @@ func (p *planner) consumeSeal(source *schema.Table, partitionIDs []string) error
 	version, hasRun := p.archivedVersions[source.UUID]
 	isOpen := func(id string) bool { return !source.Seal.Contains(id) }
 	if !hasRun || slices.ContainsFunc(partitionIDs, isOpen) || source.Seal.Version <= version ||
-		!source.IsArchived(source.Seal.Version-1) && p.checkedSeals[source.UUID] != source.Seal.Version {
+		(!source.IsArchived(source.Seal.Version-1) || source.HasInsertQueue()) && p.checkedSeals[source.UUID] != source.Seal.Version {
 		return &ArchiveNeededError{Source: source, SealedPartitionIDs: partitionIDs}
 	}
 	p.changeDefinition(source.UUID).Seal = nil

@@ -22,10 +22,10 @@ const (
 	maximumDefinitionBytes = 256 << 10
 )
 
-// tableSettings lists the MergeTree settings that are accepted. Only those of deduplication have an effect.
+// tableSettings lists the MergeTree settings that are accepted. Only insert_queue and those of deduplication have an effect.
 var tableSettings = strings.Fields(`allow_nullable_key enable_mixed_granularity_parts fsync_after_insert fsync_part_directory
 	min_compressed_bytes_to_fsync_after_fetch min_compressed_bytes_to_fsync_after_merge min_rows_to_fsync_after_merge index_granularity
-	index_granularity_bytes max_bytes_to_merge_at_max_space_in_pool max_parts_in_total merge_max_block_size
+	index_granularity_bytes insert_queue max_bytes_to_merge_at_max_space_in_pool max_parts_in_total merge_max_block_size
 	merge_with_ttl_timeout min_age_to_force_merge_seconds min_bytes_for_wide_part min_rows_for_wide_part
 	non_replicated_deduplication_window old_parts_lifetime parts_to_delay_insert parts_to_throw_insert
 	replicated_deduplication_window replicated_deduplication_window_seconds storage_policy ttl_only_drop_parts`)

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
 )
 
@@ -54,6 +55,9 @@ func checkTableSettings(values map[string]string) error {
 	if policy, isSet := values["storage_policy"]; isSet && policy != "default" {
 		return errcode.New(errcode.UnknownPolicy, "storage_policy = %.100q is not supported: a node has one data directory, "+
 			"which is the policy 'default'", policy)
+	}
+	if value, isSet := values[schema.InsertQueueSetting]; isSet && value != "0" && value != "1" {
+		return errcode.New(errcode.BadArguments, "%s is %.100q, expected 0 or 1", schema.InsertQueueSetting, value)
 	}
 	if value, isSet := values["ttl_only_drop_parts"]; isSet && value != "1" && !strings.EqualFold(value, "true") {
 		return errcode.New(errcode.NotImplemented,

@@ -1,0 +1,64 @@
+package insertqueue
+
+import (
+	"cmp"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+// The limits of one delivery, beyond its last entry. A slow home takes one from each queueing shard at once.
+const (
+	maxDeliveryBytes = 16 << 20
+	maxDeliveryParts = 500
+)
+
+// Plan is the oldest inserts that a shard has queued for one home.
+type Plan struct {
+	// Parts holds all visible parts of some entries, so each insert is delivered whole.
+	Parts []manifest.Range
+	// Position and Version are those of the manifest. The home must take the inserts at exactly that version: Parts lacks the rows
+	// that the DDL up to it has removed, and later DDL removes them in the home as well.
+	Position manifest.Position
+	Version  uint64
+}
+
+// PlanDelivery returns the next delivery to home by a replica that has the parts up to readableIndex. Its Parts can be nil.
+func PlanDelivery(state *manifest.Manifest, home int, readableIndex uint64) Plan {
+	plan := Plan{Position: state.Head.Position, Version: state.Version}
+	if state.IsUncertain { // An operator can still omit its rows.
+		return plan
+	}
+	type queuedPart struct {
+		manifest.Range
+		sizeBytes uint64
+	}
+	var parts []queuedPart
+	for id, partition := range state.Partitions {
+		if manifest.GetQueuedHome(id) != home {
+			continue
+		}
+		attached := partition.GetAttachedParts()
+		for _, part := range attached[:min(len(attached), maxDeliveryParts)] {
+			parts = append(parts, queuedPart{manifest.Range{Partition: id, Min: part.Min, Max: part.Max}, part.SizeBytes})
+		}
+	}
+	slices.SortFunc(parts, func(a, b queuedPart) int {
+		return cmp.Or(cmp.Compare(a.Max, b.Max), cmp.Compare(a.Partition, b.Partition))
+	})
+	var sizeBytes uint64
+	for index, part := range parts {
+		isFull := sizeBytes >= maxDeliveryBytes || index >= maxDeliveryParts
+		if part.Max > readableIndex || isFull && part.Max != parts[index-1].Max {
+			break
+		}
+		plan.Parts, sizeBytes = append(plan.Parts, part.Range), sizeBytes+part.sizeBytes
+	}
+	return plan
+}
+
+// CanDequeue reports whether a leader may log dequeue for a Plan with plannedAt. After a fork, its block numbers name other inserts.
+func CanDequeue(state *manifest.Manifest, plannedAt manifest.Position, dequeue *manifest.Dequeue) bool {
+	isOrdinary := func(part manifest.Range) bool { return manifest.GetQueuedHome(part.Partition) == 0 }
+	return state.Contains(plannedAt) && !slices.ContainsFunc(dequeue.Parts, isOrdinary)
+}

@@ -1,0 +1,134 @@
+package insertqueue
+
+import (
+	"slices"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+)
+
+// Answer is what one replica says to the question who leads its group.
+type Answer struct {
+	// Code is 0 for a leader that takes requests.
+	Code        errcode.Code
+	IsTransient bool
+}
+
+// Availability is the state of a group, as a node that is no replica of it sees that.
+type Availability uint8
+
+// The availabilities.
+const (
+	Available   Availability = iota // It has a leader, or is electing one.
+	Unavailable                     // It lacks a quorum.
+	Refusing                        // It waits for its registry or for an operator. Its inserts get that error, and are never queued.
+)
+
+// Assess judges a group by the answers that have arrived in time.
+func Assess(answers []Answer) Availability {
+	switch {
+	case slices.ContainsFunc(answers, func(a Answer) bool { return a.Code == errcode.TableIsReadOnly && !a.IsTransient }):
+		return Refusing
+	case slices.ContainsFunc(answers, func(a Answer) bool { return a.Code == 0 }):
+		return Available
+	case len(answers) < 2 || slices.ContainsFunc(answers, func(a Answer) bool { return a.Code == errcode.TooFewLiveReplicas }):
+		return Unavailable
+	}
+	return Available
+}
+
+// A queued insert is written twice, so slowness is relative to the other shards: a cluster that is saturated everywhere queues nothing.
+// journal/insert-queue.md has the measurements.
+const (
+	sampleCount, minSampleCount = 64, 16
+	sampleLifetime              = 30 * time.Second
+	// A shard is slow if one insert has waited for minStall, or if the last streakLength took minSlowLatency, and either is
+	// slowFactor times the median of the other shards.
+	minStall       = time.Second
+	minSlowLatency = 100 * time.Millisecond
+	streakLength   = 4
+	slowFactor     = 6
+	// A latency counts once for each latencyUnitBytes of its insert.
+	latencyUnitBytes = 4 << 20
+	// At most one in slowShardDivisor shards, and at least one, is bypassed for being slow.
+	slowShardDivisor = 4
+	// A slow shard is bypassed for minBypassTime, which doubles up to maxBypassTime while it is found slow again within that time.
+	minBypassTime, maxBypassTime = 2 * time.Second, 32 * time.Second
+)
+
+type sample struct {
+	shard   int
+	latency time.Duration
+	endedAt time.Time
+}
+
+// Latencies is the recent inserts of one class that one node has saved in their homes. The zero value has none.
+type Latencies struct {
+	samples   [sampleCount]sample
+	nextIndex int
+	// streaks has the last latencies of each shard while all of them reach minSlowLatency.
+	streaks map[int][]time.Duration
+}
+
+func scaleLatency(latency time.Duration, sizeBytes int64) time.Duration {
+	return time.Duration(float64(latency) / max(float64(sizeBytes)/latencyUnitBytes, 1))
+}
+
+// Record adds an insert of sizeBytes that shard has saved. It reports whether the recent ones show that shard to be slow.
+func (l *Latencies) Record(now time.Time, shard int, latency time.Duration, sizeBytes int64) (isSlow bool) {
+	latency = scaleLatency(latency, sizeBytes)
+	l.samples[l.nextIndex], l.nextIndex = sample{shard, latency, now}, (l.nextIndex+1)%sampleCount
+	if latency < minSlowLatency {
+		delete(l.streaks, shard)
+		return false
+	}
+	if l.streaks == nil {
+		l.streaks = map[int][]time.Duration{}
+	}
+	streak := append(l.streaks[shard], latency)
+	streak = streak[max(len(streak)-streakLength, 0):]
+	l.streaks[shard] = streak
+	return len(streak) == streakLength && l.exceedsOthers(now, shard, slices.Min(streak))
+}
+
+// IsStalled reports whether an insert of sizeBytes that has waited for waitTime shows shard to be slow.
+func (l *Latencies) IsStalled(now time.Time, shard int, waitTime time.Duration, sizeBytes int64) bool {
+	waitTime = scaleLatency(waitTime, sizeBytes)
+	return waitTime >= minStall && l.exceedsOthers(now, shard, waitTime)
+}
+
+func (l *Latencies) exceedsOthers(now time.Time, shard int, latency time.Duration) bool {
+	median := l.GetMedian(now, shard)
+	return median > 0 && latency >= slowFactor*median
+}
+
+// GetMedian returns the median latency of the shards other than excluded, or 0 if they have too few recent inserts.
+func (l *Latencies) GetMedian(now time.Time, excluded int) time.Duration {
+	latencies := make([]time.Duration, 0, sampleCount)
+	for _, s := range l.samples {
+		if s.shard != 0 && s.shard != excluded && now.Sub(s.endedAt) < sampleLifetime {
+			latencies = append(latencies, s.latency)
+		}
+	}
+	if len(latencies) < minSampleCount {
+		return 0
+	}
+	slices.Sort(latencies)
+	return max(latencies[len(latencies)/2], 1)
+}
+
+// Forget discards the streak of shard, whose bypass has ended.
+func (l *Latencies) Forget(shard int) { delete(l.streaks, shard) }
+
+// MayBypassSlowShard reports whether a node that bypasses bypassedCount shards of a table may add one that is only slow.
+func MayBypassSlowShard(bypassedCount, shardCount int) bool {
+	return bypassedCount < max(shardCount/slowShardDivisor, 1)
+}
+
+// GetBypassTime returns the least duration of the bypass of a slow shard, whose last one had previousTime and ended idleTime ago.
+func GetBypassTime(previousTime, idleTime time.Duration) time.Duration {
+	if idleTime > maxBypassTime {
+		return minBypassTime
+	}
+	return min(max(2*previousTime, minBypassTime), maxBypassTime)
+}

@@ -1,0 +1,110 @@
+package insertqueue
+
+import (
+	"maps"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+// Backlog is the visible inserts that one shard has queued for one home.
+type Backlog struct {
+	Home int
+	manifest.Amount
+	// OldestIndex and OldestUnixTime are those of the first entry.
+	OldestIndex    uint64
+	OldestUnixTime int64
+}
+
+// ListHomes returns the homes of ListBacklogs, at a cost that does not grow with the queue.
+func ListHomes(state *manifest.Manifest) (homes []int) {
+	for id, partition := range state.Partitions {
+		if home := manifest.GetQueuedHome(id); home != 0 && len(partition.GetAttachedParts()) > 0 {
+			homes = append(homes, home)
+		}
+	}
+	slices.Sort(homes)
+	return slices.Compact(homes)
+}
+
+// ListBacklogs returns the queue of a shard, by home.
+func ListBacklogs(state *manifest.Manifest) []Backlog {
+	backlogs := map[int]Backlog{}
+	for id, partition := range state.Partitions {
+		home := manifest.GetQueuedHome(id)
+		if home == 0 {
+			continue
+		}
+		backlog := backlogs[home]
+		for _, part := range partition.GetAttachedParts() {
+			if backlog.PartCount == 0 || part.Max < backlog.OldestIndex {
+				backlog.OldestIndex, backlog.OldestUnixTime = part.Max, part.UnixTime
+			}
+			backlog.Home, backlog.PartCount = home, backlog.PartCount+1
+			backlog.RowCount, backlog.SizeBytes = backlog.RowCount+part.RowCount, backlog.SizeBytes+part.SizeBytes
+		}
+		if backlog.PartCount > 0 {
+			backlogs[home] = backlog
+		}
+	}
+	return slices.SortedFunc(maps.Values(backlogs), func(a, b Backlog) int { return a.Home - b.Home })
+}
+
+// SelectBacklogs returns that of home, or all backlogs if home is 0.
+func SelectBacklogs(backlogs []Backlog, home int) []Backlog {
+	return slices.DeleteFunc(slices.Clone(backlogs), func(backlog Backlog) bool { return home != 0 && backlog.Home != home })
+}
+
+// IsDelivered reports whether a shard, whose confirmed read at position has backlogs, has delivered all that it had queued at barrier.
+func IsDelivered(barrier, position manifest.Position, backlogs []Backlog) bool {
+	return position.Compare(barrier) >= 0 && !slices.ContainsFunc(backlogs, func(backlog Backlog) bool { return backlog.OldestIndex <= barrier.Index })
+}
+
+// Report is what the snapshots of some shards say about the queue of their table. The zero value has no shard.
+//
+// An insert that was queued before a query began is, in the state that its shard reports, either still queued, or in a delivery at or
+// before the one in Deliveries. A healthy cluster therefore needs nothing but these reports.
+type Report struct {
+	// Snapshots has the lowest position at which each shard was read.
+	Snapshots map[int]manifest.Position `cbor:",omitempty"`
+	// Barriers has a position of each shard that has queued inserts.
+	Barriers   map[int]manifest.Position `cbor:",omitempty"`
+	Deliveries []manifest.Delivery       `cbor:",omitempty"`
+}
+
+// NewReport describes the snapshot up to snapshotIndex of shard. state must not be older, and hasBacklog says that it has queued inserts.
+func NewReport(shard int, state *manifest.Manifest, snapshotIndex uint64, hasBacklog bool) *Report {
+	report := &Report{Snapshots: map[int]manifest.Position{shard: {Epoch: state.GetEpoch(snapshotIndex), Index: snapshotIndex}}, Deliveries: state.Deliveries}
+	if hasBacklog {
+		report.Barriers = map[int]manifest.Position{shard: state.Head.Position}
+	}
+	return report
+}
+
+// Add includes other, which it does not modify.
+func (r *Report) Add(other *Report) {
+	r.Snapshots, r.Barriers = addLowest(r.Snapshots, other.Snapshots), addLowest(r.Barriers, other.Barriers)
+	if other.Deliveries != nil {
+		r.Deliveries = manifest.AddDeliveries(r.Deliveries, other.Deliveries)
+	}
+}
+
+func addLowest(positions, added map[int]manifest.Position) map[int]manifest.Position {
+	if positions == nil {
+		return maps.Clone(added)
+	}
+	for shard, position := range added {
+		if present, isPresent := positions[shard]; !isPresent || position.Compare(present) < 0 {
+			positions[shard] = position
+		}
+	}
+	return positions
+}
+
+// IsComplete reports whether the snapshots, which must be of all shards, have every insert that was queued before the first was
+// confirmed. If not, later snapshots have them all once IsDelivered holds for each of Barriers.
+func (r *Report) IsComplete() bool {
+	return len(r.Barriers) == 0 && !slices.ContainsFunc(r.Deliveries, func(delivery manifest.Delivery) bool {
+		return r.Snapshots[delivery.Shard].Compare(delivery.Position) < 0
+	})
+}

@@ -1,0 +1,228 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/growth"
+	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replay"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+const (
+	deliveryTimeout    = time.Minute
+	deliveryRetryDelay = 200 * time.Millisecond
+)
+
+// Deliverer empties the insert queue of a group while this replica leads it. Package insertqueue makes its decisions.
+type Deliverer struct {
+	groupClient
+	// The mutex guards the fields below. lastErrors has a key for each home with a running task.
+	lastErrors map[int]error
+	observed   manifest.Amount
+}
+
+// NewDeliverer returns a deliverer that ObserveState starts.
+func NewDeliverer(config Config) *Deliverer {
+	return &Deliverer{groupClient: groupClient{config}, lastErrors: map[int]error{}}
+}
+
+// ObserveState starts a task for each home with queued inserts. It runs under the mutex.
+func (d *Deliverer) ObserveState(isLeader bool) {
+	var queued manifest.Amount
+	if isLeader {
+		queued = d.Machine.Inventory().GetTotals().Queued
+	}
+	if queued == d.observed {
+		return
+	}
+	if d.observed = queued; !isLeader {
+		return
+	}
+	for _, home := range insertqueue.ListHomes(d.Machine.Manifest()) {
+		if _, isRunning := d.lastErrors[home]; !isRunning {
+			d.lastErrors[home] = nil
+			d.Group.StartTask(func(ctx context.Context) { d.deliverBacklog(ctx, home) })
+		}
+	}
+}
+
+// GetError returns why the last delivery to home has failed, or nil. It runs under the mutex.
+func (d *Deliverer) GetError(home int) error { return d.lastErrors[home] }
+
+// deliverBacklog returns when nothing is queued for home, or the replica no longer leads.
+func (d *Deliverer) deliverBacklog(ctx context.Context, home int) {
+	for err := error(nil); ctx.Err() == nil; {
+		var run *deliveryRun
+		isNeeded := false
+		d.Group.RunLocked(func() {
+			if isNeeded = d.Machine.GetStatus().IsLeader && slices.Contains(insertqueue.ListHomes(d.Machine.Manifest()), home); !isNeeded {
+				delete(d.lastErrors, home)
+				return
+			}
+			if err != nil && d.lastErrors[home] == nil {
+				d.Logger.Warn("queued inserts wait for their home shard", "home", home, "error", err)
+			}
+			d.lastErrors[home], run = err, d.planRun(home)
+		})
+		if !isNeeded {
+			return
+		}
+		if run != nil {
+			err = run.deliver(ctx, home, err != nil)
+			d.Files.Unpin(run.files)
+		}
+		if run == nil || err != nil {
+			wait.Sleep(ctx, deliveryRetryDelay)
+		}
+	}
+}
+
+// deliveryRun performs the I/O of one insertqueue.Plan.
+type deliveryRun struct {
+	*replayer
+	plan   insertqueue.Plan
+	files  []inventory.File
+	pinned []*part.File
+}
+
+// planRun runs under the mutex. It returns nil if the replica can deliver nothing now.
+func (d *Deliverer) planRun(home int) *deliveryRun {
+	readableIndex, err := d.Machine.GetReadableIndex()
+	run := &deliveryRun{replayer: d.createReplayer(), plan: insertqueue.PlanDelivery(d.Machine.Manifest(), home, readableIndex)}
+	if err != nil || run.plan.Parts == nil || run.table == nil || run.table.Version != run.plan.Version {
+		return nil
+	}
+	for _, queued := range run.plan.Parts {
+		run.files = append(run.files, d.Machine.Inventory().ListServedIn(queued)...)
+	}
+	run.pinned = d.Files.Pin(run.files)
+	return run
+}
+
+func (r *deliveryRun) deliver(ctx context.Context, home int, hasFailed bool) error {
+	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
+	defer cancel()
+	if group := (manifest.GroupID{Table: r.table.UUID, Shard: home}); hasFailed {
+		if err := r.group.Shards.CheckLeader(group); err != nil { // An insert would ask a dead shard fifty times a second.
+			return err
+		}
+	}
+	err := r.writeInserts(ctx)
+	if errors.Is(err, part.ErrCorrupt) {
+		for _, handle := range r.pinned {
+			r.group.logFailure("verify a queued part", r.group.Files.Verify(ctx, handle, nil))
+		}
+	}
+	return err
+}
+
+// writeInserts writes each insert to its home, or else to the rejected partitions, and then removes the parts.
+func (r *deliveryRun) writeInserts(ctx context.Context) error {
+	var files []*replay.File
+	for _, handle := range r.pinned {
+		file, err := r.describeFile(ctx, handle)
+		if err != nil {
+			return err
+		}
+		r.handles[file], file.Partition, files = handle, manifest.GetTargetPartition(file.Partition), append(files, file)
+	}
+	dequeue := &replication.Dequeue{Dequeue: manifest.Dequeue{Parts: r.plan.Parts}, PlannedAt: r.plan.Position}
+	askedShards := map[int]bool{}
+	err := replay.ScanBatches(files, func(batch replay.Batch) error {
+		indexesByHome := map[int][]int{}
+		for index, block := range batch.Blocks {
+			home := growth.FindHomes(r.table, insertqueue.MaskID(block.ID)).Present
+			indexesByHome[home] = append(indexesByHome[home], index)
+		}
+		var rejected []int
+		for _, home := range slices.Sorted(maps.Keys(indexesByHome)) {
+			refused, err := r.writeBlocks(ctx, batch, indexesByHome[home], home, replay.Home)
+			if err != nil {
+				return err
+			}
+			rejected, askedShards[home] = append(rejected, refused...), true
+		}
+		return r.keepRejected(ctx, batch, rejected)
+	})
+	if err != nil {
+		return err
+	}
+	for shardNumber := range askedShards {
+		position, err := r.group.Shards.ReadPosition(ctx, manifest.GroupID{Table: r.table.UUID, Shard: shardNumber})
+		if err != nil {
+			return err
+		}
+		dequeue.Deliveries = manifest.AddDeliveries(dequeue.Deliveries, []manifest.Delivery{{Shard: shardNumber, Position: position}})
+	}
+	position, err := r.group.Shards.Dequeue(ctx, r.group.ID, dequeue)
+	if err != nil {
+		return err
+	}
+	return r.group.Group.WaitUntil(ctx, func() bool {
+		return r.group.Machine.Manifest().Index() >= position.Index || !r.group.Machine.GetStatus().IsLeader
+	})
+}
+
+// writeBlocks saves the blocks of batch with the ascending indexes as one entry of a shard. It returns those that are refused for good.
+func (r *deliveryRun) writeBlocks(ctx context.Context, batch replay.Batch, indexes []int, shardNumber int, target replay.Destination) (refused []int, err error) {
+	request := shard.InsertRequest{Table: r.table, Shard: shardNumber, IsVersionExact: true, IsThrottled: true, IsBackfill: true}
+	for _, index := range indexes {
+		request.Blocks = append(request.Blocks, target.ConvertBlock(batch.Blocks[index]))
+		for _, source := range batch.Sources[index] {
+			request.PartitionIDs = append(request.PartitionIDs, target.ConvertPartition(source.Partition))
+		}
+	}
+	r.mergeOptions.Shard, r.mergeOptions.ConvertPartitionID = shardNumber, target.ConvertPartition
+	r.mergeOptions.ConvertBlockID = func(insert part.Insert) schema.BlockID { return target.ConvertBlock(GetBlock(insert)).ID }
+	isOmitted := make([]bool, len(indexes))
+	request.Build = func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
+		var selected []shard.Selection
+		for _, selection := range selections {
+			rows, isKnown := replay.SelectQueuedRows(selection)
+			if isOmitted[selection.Block], rows.Block = !isKnown, indexes[selection.Block]; isKnown {
+				selected = append(selected, rows)
+			}
+		}
+		parts, release, err := r.buildParts(ctx, batch.PlanParts(selected), r.plan.Version)
+		for _, built := range parts {
+			for position, index := range built.Blocks {
+				built.Blocks[position], _ = slices.BinarySearch(indexes, index)
+			}
+		}
+		return parts, release, err
+	}
+	for offset, outcome := range r.group.Shards.Insert(ctx, request) {
+		switch {
+		case errors.Is(outcome.Err, shard.ErrTokenConflict), errors.Is(outcome.Err, shard.ErrOtherSeed), errors.Is(outcome.Err, shard.ErrMovedPartitions),
+			isOmitted[offset] && (outcome.Err == nil || errors.Is(outcome.Err, shard.ErrDetached)):
+			refused = append(refused, indexes[offset])
+		case outcome.Err != nil && !errors.Is(outcome.Err, shard.ErrDetached):
+			return nil, outcome.Err
+		}
+	}
+	return refused, nil
+}
+
+func (r *deliveryRun) keepRejected(ctx context.Context, batch replay.Batch, indexes []int) error {
+	if indexes == nil {
+		return nil
+	}
+	r.group.Logger.Error("the home of queued inserts has their tokens with other values, so they are kept as rejected", "count", len(indexes))
+	refused, err := r.writeBlocks(ctx, batch, slices.Sorted(slices.Values(indexes)), r.group.ID.Shard, replay.Rejected)
+	if refused != nil {
+		return errcode.New(errcode.LogicalError, "%d rejected inserts conflict with each other", len(refused))
+	}
+	return err
+}

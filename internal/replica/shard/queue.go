@@ -1,0 +1,79 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+)
+
+// backlogPollInterval separates the reads of a group's insert queue for all statements of a node that wait for it.
+const backlogPollInterval = 20 * time.Millisecond
+
+// QueueStatus describes the inserts that a group has queued for one home.
+type QueueStatus struct {
+	Home int `json:"home"`
+	manifest.Amount
+	Age       time.Duration `json:"age_ns"`
+	LastError string        `json:"last_error"` // Of a delivery. Only a leader sets it.
+}
+
+// Dequeue removes delivered parts from the insert queue of group, and returns the position of that entry.
+func (c *Client) Dequeue(ctx context.Context, group manifest.GroupID, dequeue *replication.Dequeue) (manifest.Position, error) {
+	reply, err := c.call(ctx, group, replication.Request{Dequeue: dequeue}, writeRetryWindow)
+	return reply.Position, err
+}
+
+// ReadBacklogs returns a confirmed position of group, and its insert queue there.
+func (c *Client) ReadBacklogs(ctx context.Context, group manifest.GroupID) (manifest.Position, []insertqueue.Backlog, error) {
+	reply, err := c.call(ctx, group, replication.Request{Read: &replication.Read{ListsBacklogs: true}}, readRetryWindow)
+	return reply.Position, reply.Backlogs, err
+}
+
+// BacklogPoll is the result of ReadBacklogs.
+type BacklogPoll struct {
+	Position manifest.Position
+	Backlogs []insertqueue.Backlog
+}
+
+// PollBacklogs is a paced ReadBacklogs that concurrent callers share, so its position can be from before the call.
+func (c *Client) PollBacklogs(ctx context.Context, group manifest.GroupID) (BacklogPoll, error) {
+	select {
+	case result := <-c.backlogPolls.DoChan(group.String(), func() (any, error) {
+		time.Sleep(backlogPollInterval)
+		position, backlogs, err := c.ReadBacklogs(context.WithoutCancel(ctx), group)
+		return BacklogPoll{position, backlogs}, err
+	}):
+		return result.Val.(BacklogPoll), result.Err
+	case <-ctx.Done():
+		return BacklogPoll{}, ctx.Err()
+	}
+}
+
+// CheckLeader asks the replicas of group once, and fails if none names a leader.
+func (c *Client) CheckLeader(group manifest.GroupID) error {
+	if result := c.discover(group, ""); result.leader == "" {
+		return c.getError(group, result.refusal)
+	}
+	return nil
+}
+
+// AskReplicas asks each replica of group who leads. The channel gets the answers, and is closed after the last answer or failure.
+func (c *Client) AskReplicas(group manifest.GroupID) <-chan insertqueue.Answer {
+	replies, answers := make(chan *replication.Reply), make(chan insertqueue.Answer, topology.ReplicaCount)
+	for _, node := range c.topology.GetReplicas(group.Shard) {
+		go func() { replies <- c.queryReplica(group, node.Name) }()
+	}
+	go func() {
+		defer close(answers)
+		for range topology.ReplicaCount {
+			if reply := <-replies; reply != nil {
+				answers <- insertqueue.Answer{Code: reply.Code, IsTransient: reply.IsTransient}
+			}
+		}
+	}()
+	return answers
+}

@@ -1,0 +1,150 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/identity"
+	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
+)
+
+// maxQueueAttempts bounds the shards in which one insert tries the queue.
+const maxQueueAttempts = 3
+
+// errBypassed ends the attempts at a shard that is down or slow.
+var errBypassed = errcode.New(errcode.TooFewLiveReplicas, "the shard is down or slow")
+
+// canQueue requires a token, which makes any number of attempts count once.
+func (i *Insert) canQueue() bool {
+	return i.input.Kind == identity.Token && i.options.ShardID == 0 && i.options.Origin == nil && i.options.Sink == nil && i.spill == nil &&
+		i.table.HasInsertQueue() && i.service.config.QueueShards != nil
+}
+
+func (i *Insert) getMonitor() *shardMonitor {
+	s := i.service
+	return loadTableState(s, &s.shardMonitors, i.table.UUID, func() *shardMonitor {
+		return &shardMonitor{config: &s.config, tableUUID: i.table.UUID, latencies: map[*lane]*insertqueue.Latencies{}, shards: map[int]*monitoredShard{}}
+	})
+}
+
+// WatchShard returns the context for an attempt at shardNumber, which ends if the insert is to be queued instead. The caller passes the
+// error of the attempt to finish, which reports that.
+func (i *Insert) WatchShard(ctx context.Context, shardNumber int) (_ context.Context, finish func(error) (isBypassed bool)) {
+	if !i.canQueue() {
+		return ctx, func(error) bool { return false }
+	}
+	monitor, startTime, shardCount, insertLane := i.getMonitor(), time.Now(), i.table.ShardCount, i.admission.lane
+	sizeBytes, isHome := max(i.admission.receivedBytes, i.admission.bufferedBytes/expansionFactor), shardNumber == i.getKnownShard()
+	ctx, cancel := context.WithCancelCause(ctx)
+	unregister := context.AfterFunc(monitor.getDirectContext(shardNumber), func() { cancel(errBypassed) })
+	timer := time.AfterFunc(watchInterval, func() {
+		for isWaiting := true; isWaiting; isWaiting = wait.Sleep(ctx, watchInterval) {
+			monitor.mutex.Lock()
+			isSlow := monitor.getLatencies(insertLane).IsStalled(time.Now(), shardNumber, time.Since(startTime), sizeBytes)
+			monitor.mutex.Unlock()
+			monitor.examineShard(shardNumber, shardCount, isSlow)
+		}
+	})
+	return ctx, func(err error) bool {
+		timer.Stop()
+		unregister()
+		defer cancel(nil)
+		switch code := errcode.Get(err); {
+		case err == nil && isHome:
+			monitor.mutex.Lock()
+			defer monitor.mutex.Unlock()
+			if monitor.getLatencies(insertLane).Record(time.Now(), shardNumber, time.Since(startTime), sizeBytes) {
+				go monitor.examineShard(shardNumber, shardCount, true)
+			}
+		case err == nil:
+		case errors.Is(context.Cause(ctx), errBypassed):
+			return errcode.IsRetryable(err) || errors.Is(err, context.Canceled)
+		case code == errcode.TooFewLiveReplicas || code == errcode.UnknownStatusOfInsert:
+			monitor.examineShard(shardNumber, shardCount, false)
+			return ctx.Err() == nil && monitor.isBypassed(shardNumber)
+		}
+		return false
+	}
+}
+
+// writeOrQueue saves the rows in their home. If that is down or slow, it saves them in the queue of another shard.
+func (i *Insert) writeOrQueue(ctx context.Context, target insertid.Request) outcome {
+	isTooLong := func(partition *partitionRows) bool { return !insertqueue.CanQueuePartition(target.Shard, partition.id) }
+	if !i.canQueue() || slices.ContainsFunc(i.partitions, isTooLong) {
+		return i.writeRows(ctx, target)
+	}
+	monitor, home := i.getMonitor(), target.Shard
+	if !monitor.isBypassed(home) {
+		if result, isBypassed := i.writeWatched(ctx, target, slices.Clone(i.partitions)); !isBypassed {
+			return result
+		}
+	}
+	isAdmitted, err := monitor.admitToQueue(home, i.admission.startTime)
+	if err != nil {
+		return outcome{err: err}
+	}
+	var refusal error
+	queueShards := slices.DeleteFunc(insertqueue.ListQueueShards(target.BlockID, home, i.table.ShardCount), monitor.isBypassed)
+	for index := 0; isAdmitted && index < min(len(queueShards), maxQueueAttempts); index++ {
+		result, isBypassed := i.writeToQueue(ctx, target, queueShards[index])
+		if result.err == nil {
+			monitor.recordQueued(home, queueShards[index])
+			queuedInserts.Inc()
+			i.result.IsQueued = true
+		}
+		if !isBypassed && !identity.MayChangeShard(result.err) {
+			return result
+		}
+		refusal = result.err
+	}
+	result := i.writeRows(ctx, target)
+	if errcode.Is(refusal, errcode.TooManyParts) && identity.MayChangeShard(result.err) {
+		result.err = errcode.New(errcode.TooManyParts, "%w; the home of the insert: %v", refusal, result.err)
+	}
+	return result
+}
+
+func (i *Insert) writeToQueue(ctx context.Context, target insertid.Request, queueShard int) (result outcome, isBypassed bool) {
+	partitions := column.MapSlice(i.partitions, func(partition *partitionRows) *partitionRows {
+		queued := *partition
+		queued.id = manifest.MakeQueuedPartition(target.Shard, partition.id)
+		return &queued
+	})
+	target.Shard, target.BlockID = queueShard, insertqueue.MaskID(target.BlockID)
+	return i.writeWatched(ctx, target, partitions)
+}
+
+// writeWatched is writeRows for an attempt that ends when its shard is bypassed. Such an attempt can still read the IDs of partitions.
+func (i *Insert) writeWatched(ctx context.Context, target insertid.Request, partitions []*partitionRows) (result outcome, isBypassed bool) {
+	ctx, finish := i.WatchShard(ctx, target.Shard)
+	request := i.makeCommitRequest(ctx, target)
+	request.partitions = partitions
+	i.admission.dropEstimate()
+	result = i.service.commitBuffered(request)
+	if isBypassed = finish(result.err); isBypassed && (request.abandon() || errcode.Is(result.err, errcode.UnknownStatusOfInsert)) {
+		i.otherAttemptError = cmp.Or(i.otherAttemptError, errBypassed)
+	}
+	return result, isBypassed
+}
+
+// abandon keeps the batch of the request from reading its rows, and from writing them under any later ticket. A drop that follows the
+// acknowledgement of the queued copy would otherwise be undone. It reports whether the rows can have been written before.
+func (r *commitRequest) abandon() (mayBeSaved bool) {
+	r.rowsMutex.Lock()
+	defer r.rowsMutex.Unlock()
+	r.isAbandoned = true
+	return r.isSelected
+}
+
+// isQueued reports whether the request writes to the insert queue.
+func (r *commitRequest) isQueued() bool {
+	return len(r.partitions) > 0 && manifest.IsQueuePartition(r.partitions[0].id)
+}

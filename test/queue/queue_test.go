@@ -1,0 +1,119 @@
+package queue
+
+import (
+	"strings"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+func TestRetriesCountOnceAndConflictsAreKept(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.query("CREATE TABLE unqueued AS events SETTINGS insert_queue = 0")
+	f.save("earlier", 1, 2)
+	f.save("reused", 3)
+	f.killHome()
+	f.enqueue("earlier", 1, 2)
+	f.enqueue("reused", 4, 5)
+	f.enqueue("new", 6, 7)
+	if result := f.Nodes[4].MustExecuteWithRetries(t, buildInsert("events", "new", 6, 7)); !result.Queued {
+		t.Fatal("the retry through another node was not queued")
+	}
+	f.requireError(buildInsert("unqueued", "new", 6), errcode.TooFewLiveReplicas, "shard 3")
+	if rowCount := f.query("SELECT sum(rows) FROM system.parts WHERE table = 'events'"); rowCount != "0" {
+		t.Fatalf("system.parts of shard 1 has %s rows, expected 0", rowCount)
+	}
+	if rowCount := f.query(selectQueuedRows); rowCount != "6" && rowCount != "8" { // The retry can have met a busy shard, and taken the other.
+		t.Fatalf("%s rows are queued, expected 6 or 8", rowCount)
+	}
+	f.waitForStatus("INSERT QUEUE ROWS SIZE default.events")
+	if result := f.node.MustExecuteWithRetries(t, client.Request{Query: "SELECT count() FROM events SETTINGS skip_unavailable_shards = 1"}); !result.Stale || result.Text() != "0" {
+		t.Fatalf("a read without the home has %q rows and stale %t, expected 0 and true", result.Text(), result.Stale)
+	}
+
+	f.startNodes(f.home...)
+	f.requireResult(selectBatches, "earlier\t[1,2]\nnew\t[6,7]\nreused\t[3]")
+	f.requireResult(selectBatches+" SETTINGS read_rejected_inserts = 1", "reused\t[4,5]")
+	f.waitForStatus("2 acknowledged rows are not in the table")
+	f.query("INSERT INTO events SELECT * FROM events SETTINGS read_rejected_inserts = 1")
+	f.query("ALTER TABLE events DROP PARTITION ID 'rejected'")
+	f.waitForStatus("is HEALTHY")
+	f.save("new", 6, 7)
+	f.requireResult(selectBatches, "earlier\t[1,2]\nnew\t[6,7]\nreused\t[3,4,5]")
+	f.node.WaitForResult(t, selectQueuedRows, "0")
+}
+
+func TestDDLAppliesToQueuedRows(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.killHome()
+	f.enqueue("truncated", 1, 2)
+	f.commitDDL("TRUNCATE TABLE events")
+	f.enqueue("dropped", 3, 4)
+	f.commitDDL("ALTER TABLE events DROP PARTITION 0")
+	f.enqueue("detached", 5, 6)
+	f.commitDDL("ALTER TABLE events DETACH PARTITION 0")
+	f.commitDDL("ALTER TABLE events ADD COLUMN twice UInt64 DEFAULT id * 2")
+	f.enqueue("kept", 7, 8)
+	f.startNodes(f.home...)
+	f.requireResult(selectBatches, "detached\t[5]\ndropped\t[3]\nkept\t[7,8]")
+	f.query("ALTER TABLE events ATTACH PARTITION 0")
+	f.requireResult(selectBatches, "detached\t[5,6]\ndropped\t[3]\nkept\t[7,8]")
+	f.requireResult("SELECT sum(twice) FROM events", "58")
+	f.save("dropped", 3, 4)
+	f.requireResult("SELECT arraySort(groupArray(id)) FROM events WHERE batch = 'dropped'", "[3,4]")
+}
+
+// The frozen leader has the first attempt of each insert in its sockets. It must not write that after the drop.
+func TestAbandonedAttemptDoesNotUndoDrop(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.save("before", 1)
+	for _, node := range f.home {
+		require.NoError(t, node.Pause())
+	}
+	large := buildInsert("events", "large", 2)
+	large.Data = []byte(strings.Repeat(string(large.Data), 100_000))
+	if !f.Nodes[3].MustExecuteWithRetries(t, large).Queued {
+		t.Fatal("the large insert was not queued")
+	}
+	f.enqueue("small", 3, 4)
+	f.commitDDL("ALTER TABLE events DROP PARTITION 0")
+	for _, node := range f.home {
+		require.NoError(t, node.Resume())
+	}
+	f.query("SYSTEM SYNC REPLICA ON CLUSTER default events")
+	f.requireResult(selectBatches, "before\t[1]\nsmall\t[3]")
+}
+
+func TestNothingIsQueuedAroundDamagedRegistry(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	path := f.home[0].Query(t, "SELECT registry_path FROM system.replicas WHERE table = 'events'")
+	f.killHome()
+	f.enqueue("before", 1, 2)
+	for _, prefix := range []string{path, ""} {
+		_, err := f.WipeRegistry(t.Context(), prefix)
+		require.NoError(t, err)
+		f.requireError(buildInsert("events", "after", 3), errcode.TableIsReadOnly, "not queued without a valid registry")
+	}
+	for _, node := range f.Nodes[:6] {
+		node.Kill()
+	}
+	f.startNodes(f.Nodes...)
+	f.requireResult(selectBatches, "before\t[1,2]")
+}
+
+func TestViewCountsQueuedInsertOnce(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.query("CREATE MATERIALIZED VIEW totals ENGINE = SummingMergeTree ORDER BY batch AS SELECT batch, count() AS total FROM events GROUP BY batch")
+	const selectTotals = "SELECT batch, sum(total) FROM totals GROUP BY batch ORDER BY batch"
+	f.save("earlier", 1, 2)
+	f.killHome()
+	f.enqueue("earlier", 1, 2)
+	f.enqueue("new", 3, 4, 5)
+	f.startNodes(f.home...)
+	f.query("ALTER TABLE events DROP PARTITION 1")
+	f.requireResult(selectTotals, "earlier\t2\nnew\t3")
+	f.requireResult(selectBatches, "earlier\t[2]\nnew\t[4]")
+}
