@@ -42,6 +42,7 @@ const (
 	MessageIsStoredOnce  Promise = "each committed message of a Kafka topic is stored once, and no other"
 	ViewIsExact          Promise = "a materialized view counts each saved insert once, also after its source has lost the rows"
 	TokenOutlivesGrowth  Promise = "each token counts once in every read, before, while and after its table gets more shards"
+	ConflictIsKept       Promise = "a queued insert whose token has other values is kept as rejected, and no other insert is"
 	ProcessesSurvive     Promise = "no process crashes"
 )
 
@@ -104,6 +105,7 @@ func Check(history *History) []Violation {
 	}
 	c.checkRestores()
 	c.checkFinalReads()
+	c.checkRejectedReads()
 	return slices.Concat(c.violations, checkStreams(history), checkKafka(history), checkViews(history), checkGrowth(history))
 }
 
@@ -261,7 +263,7 @@ func (c *checker) checkPresentFragment(read *Read, sent, actual Fragment) {
 
 func (c *checker) checkAbsentFragment(read *Read, sent Fragment, hasOtherFragment bool) {
 	if c.canBeExpired(read, sent) {
-		if !read.IsStale {
+		if !read.IsStale && !slices.ContainsFunc(c.attempts[sent.Batch], func(attempt *Insert) bool { return c.canBeUndelivered(read, attempt) }) {
 			c.indexExpiredFragment(read, sent)
 		}
 		return
@@ -288,7 +290,7 @@ func (c *checker) checkAbsentFragment(read *Read, sent Fragment, hasOtherFragmen
 		// The refusal of an ambiguous repeat confirms the rows like a success, but writes no dropped or voided partition again.
 		isConfirmed := attempt.Outcome == Succeeded && !canBeDropped(attempt.Start) ||
 			attempt.isAmbiguousRepeat() && !canBeDropped(firstStart) && !c.canBePartial(read, sent)
-		if isConfirmed && attempt.End < read.Start && !c.canLackSaved(read, attempt, sent) {
+		if isConfirmed && attempt.End < read.Start && !c.canLackSaved(read, attempt, sent) && !c.canBeUndelivered(read, attempt) {
 			c.reportBatch(SavedIsPresent, sent.Batch, "partition %d is absent; %s", sent.Partition, describeRead(read))
 			return
 		}
@@ -306,7 +308,7 @@ func (c *checker) checkAbsentFragment(read *Read, sent Fragment, hasOtherFragmen
 
 func (c *checker) checkInsertReply(insert *Insert) {
 	hasDefect := c.history.Batches[insert.Batch].Defect != ""
-	if hasDefect && insert.Outcome == Succeeded {
+	if hasDefect && insert.Outcome == Succeeded && !c.isQueuedConflict(insert) {
 		c.reportBatch(BadDataIsRejected, insert.Batch, "it was acknowledged")
 	}
 	isAmbiguous := insert.isAmbiguousRepeat() && c.canHaveUncertainAge(insert)

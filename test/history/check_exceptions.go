@@ -53,7 +53,7 @@ func (c *checker) canBeInShard(batch uint32, shard int) bool {
 // hasDataLossFault reports whether isMatch accepts a disaster of batch's shard whose command precedes end.
 func (c *checker) hasDataLossFault(end time.Duration, batch uint32, isMatch func(DataLossFault) bool) bool {
 	return slices.ContainsFunc(c.history.DataLossFaults, func(fault DataLossFault) bool {
-		return c.canBeInShard(batch, fault.Shard) && fault.CommandTime < end && isMatch(fault)
+		return (c.canBeInShard(batch, fault.Shard) || c.canBeQueuedDuring(batch, fault)) && fault.CommandTime < end && isMatch(fault)
 	})
 }
 

@@ -54,8 +54,9 @@ func (c *checker) checkVoidedRowCount(fault DataLossFault, restore TableRestore)
 		for _, attempt := range c.attempts[id] {
 			// Every replica was in sync at fault.Start, which has settled the earlier attempts.
 			isAtRisk = isAtRisk || fault.isAtRisk(attempt.Operation) && attempt.End > fault.Start
-			wasSaved = wasSaved || attempt.Outcome == Succeeded && attempt.End < fault.DamageTime && c.shards[id] == fault.Shard
-			canBeRepeated = canBeRepeated || attempt.Outcome != Refused && attempt.End > fault.CommandTime && attempt.Start < read.End
+			wasSaved = wasSaved || attempt.Outcome == Succeeded && attempt.End < fault.DamageTime && c.shards[id] == fault.Shard && !attempt.canBeQueued(batch)
+			canBeRepeated = canBeRepeated || attempt.Outcome != Refused && (attempt.End > fault.CommandTime || attempt.canBeQueued(batch) && attempt.End > fault.Start) &&
+				attempt.Start < read.End
 		}
 		isAbsent, rowCount := !isPresent[fragmentKey{batch.ID, fault.Partition}], uint64(batch.Fragments[index].RowCount)
 		if isAtRisk && isAbsent && wasSaved {

@@ -75,6 +75,9 @@ func (c *localCluster) runScenario(ctx context.Context, selected scenario, shard
 		Partition: d.fault.random.Uint32N(permanentPartitionCount), Start: r.getTime(), DamageTime: endOfTime, CommandTime: endOfTime, End: endOfTime}
 	d.replace = appendRecord(&r.recorder, &r.history.DataLossFaults, d.record)
 	d.fault.recordStart(fmt.Sprint(d.replicas[0].Name, " ", d.replicas[1].Name, " ", d.replicas[2].Name))
+	if err := r.waitForDeliveries(ctx); err != nil { // Only later inserts are at risk.
+		return err
+	}
 	if err := selected.inject(d, ctx); err != nil {
 		return fmt.Errorf("%s: %w", selected.name, err)
 	}

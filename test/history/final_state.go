@@ -89,6 +89,9 @@ func (r *runner) checkFinalRows(ctx context.Context) {
 		if err := r.waitUntil(ctx, func() error { return r.readReplicas(ctx, source) }); err != nil {
 			r.addFailure(ReplicasConverge, "%v", err)
 		}
+		if err := r.readRejected(ctx, source); err != nil {
+			r.addFailure(ClusterRecovers, "%v", err)
+		}
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
 // This file has the steps of the runbook that a disaster needs.
@@ -71,7 +72,7 @@ func sumReports(groups []groupReport, table string, shard int) (result RestoreRe
 		result.KeepsUnproven = result.KeepsUnproven || group.keepsUnproven
 		for _, name := range group.Report.VoidedParts {
 			partitionID, _, _ := strings.Cut(name, "_")
-			partition, parseError := strconv.ParseUint(partitionID, 10, 32)
+			partition, parseError := strconv.ParseUint(manifest.GetTargetPartition(partitionID), 10, 32)
 			result.VoidedPartitions, err = append(result.VoidedPartitions, uint32(partition)), errors.Join(err, parseError)
 		}
 	}

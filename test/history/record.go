@@ -115,6 +115,7 @@ type Insert struct {
 	Operation
 	Batch       uint32
 	IsDuplicate bool `json:",omitempty"`
+	IsQueued    bool `json:",omitempty"` // Only HTTP says so.
 }
 
 // Read is a query for the batches of Table with IDs from FirstBatch to LastBatch.
@@ -127,6 +128,7 @@ type Read struct {
 	IsSequential          bool       // select_sequential_consistency=1
 	IsStale               bool       // Marked by the HTTP header or the native warning.
 	IsFinal               bool       // It ran after the faults and the writes had stopped.
+	IsRejected            bool       `json:",omitempty"` // read_rejected_inserts=1. Such a read is in History.RejectedReads.
 	IsBackup              bool       `json:",omitempty"` // The operation is a FREEZE, and the fragments were loaded from its copy.
 	Fragments             []Fragment // Ordered by batch and partition.
 }
@@ -240,6 +242,7 @@ type History struct {
 	Batches        []Batch
 	Inserts        []Insert
 	Reads          []Read
+	RejectedReads  []Read
 	Statements     []Statement
 	StreamAnswers  []StreamAnswer
 	StreamReads    []StreamRead
@@ -269,7 +272,7 @@ func (h *History) Save(path string) error {
 	return errors.Join(encodeLines(encoder, "start_time", []time.Time{h.StartTime}), encodeLines(encoder, "fault", h.Faults),
 		encodeLines(encoder, "disaster", h.DataLossFaults), encodeLines(encoder, "failure", h.Failures), encodeLines(encoder, "statement", h.Statements),
 		encodeLines(encoder, "registry_outage", h.RegistryOutages), encodeLines(encoder, "batch", h.Batches), encodeLines(encoder, "insert", h.Inserts),
-		encodeLines(encoder, "read", h.Reads), encodeLines(encoder, "forced_restore", h.ForcedRestores),
+		encodeLines(encoder, "read", h.Reads), encodeLines(encoder, "rejected_read", h.RejectedReads), encodeLines(encoder, "forced_restore", h.ForcedRestores),
 		encodeLines(encoder, "stream_answer", h.StreamAnswers), encodeLines(encoder, "stream_read", h.StreamReads),
 		encodeLines(encoder, "kafka_batch", h.KafkaBatches), encodeLines(encoder, "kafka_read", h.KafkaReads),
 		encodeLines(encoder, "growth_insert", h.GrowthInserts), encodeLines(encoder, "growth_read", h.GrowthReads),
@@ -290,6 +293,8 @@ func encodeLines[T any](encoder *json.Encoder, key string, values []T) error {
 type recorder struct {
 	mutex   sync.Mutex
 	history History
+	// queuedBatches has the batches of which an attempt can have been queued.
+	queuedBatches sync.Map
 }
 
 func (r *recorder) getTime() time.Duration { return time.Since(r.history.StartTime) }

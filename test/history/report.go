@@ -28,9 +28,15 @@ func (r *Report) CountEvents() map[string]int {
 	}
 	for _, insert := range r.History.Inserts {
 		countReply("insert", insert.Operation)
+		if insert.IsQueued {
+			counts["insert: marked queued"]++
+		}
 		if insert.IsDuplicate {
 			counts["insert: marked duplicate"]++
 		}
+	}
+	for _, read := range r.History.RejectedReads {
+		counts["final: rejected fragments"] = max(counts["final: rejected fragments"], len(read.Fragments))
 	}
 	isCounted := map[string]bool{}
 	for _, read := range r.History.Reads {

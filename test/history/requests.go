@@ -119,9 +119,11 @@ func (r *recorder) sendInsert(ctx context.Context, target *node, batch Batch, fo
 	} else {
 		result, err = target.http.Execute(ctx, buildInsertRequest(batch, format, settings))
 	}
-	insert.IsDuplicate = result.Duplicate
+	insert.IsDuplicate, insert.IsQueued = result.Duplicate, result.Queued
 	r.finishOperation(ctx, &insert.Operation, err, isInsertRefusal)
-	replace(insert)
+	if replace(insert); insert.canBeQueued(batch) {
+		r.queuedBatches.Store(batch.ID, true)
+	}
 	return insert.Operation
 }
 
@@ -132,6 +134,9 @@ func (r *recorder) executeRead(ctx context.Context, target *node, read Read) Rea
 	settings := map[string]string{}
 	if read.IsSequential {
 		settings["select_sequential_consistency"] = "1"
+	}
+	if read.IsRejected {
+		settings["read_rejected_inserts"] = "1"
 	}
 	if read.Shard != 0 {
 		settings["read_scope"] = "replica"

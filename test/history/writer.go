@@ -43,8 +43,9 @@ func (w *writer) writeBatch(ctx context.Context) {
 	case choice < 8 && hasSaved: // A repeat also reloads the partitions that were dropped since.
 		w.insertBatch(ctx, saved)
 	case choice < 10 && hasSaved:
-		// The token is known for as long as one of the saved batch's partitions exists.
-		if partition := saved.Fragments[0].Partition; saved.Token != "" && partition < permanentPartitionCount {
+		// The token is known for as long as one of the saved batch's partitions exists. A conflict could overtake a queued batch.
+		_, canBeQueued := w.queuedBatches.Load(saved.ID)
+		if partition := saved.Fragments[0].Partition; saved.Token != "" && partition < permanentPartitionCount && !canBeQueued {
 			conflict := Batch{Table: saved.Table, Token: saved.Token, Shard: saved.Shard, Defect: TokenConflict}
 			w.insertBatch(ctx, w.addBatch(conflict, []uint32{partition}, 3))
 		}

@@ -1,0 +1,96 @@
+package history
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/protocol/identity"
+)
+
+// This file has the steps and the rules of the insert queue. A read of the whole table gets no exception for it.
+
+// waitForDeliveries returns once no insert from before the call is queued.
+func (r *runner) waitForDeliveries(ctx context.Context) error {
+	var names []string
+	for _, source := range r.tables {
+		names = append(names, source.name)
+	}
+	if r.hasViews() {
+		names = append(names, r.database+"."+viewSourceName)
+	}
+	for _, name := range names {
+		if err := r.executeUntilSuccess(ctx, r.nodes[0], Statement{Kind: Maintenance, Text: "SYSTEM SYNC REPLICA " + name + " ON CLUSTER " + r.cluster.ClusterName}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkQueueing requires that target saves an insert whose token selects the stopped shard.
+func (d *activeDataLossFault) checkQueueing(ctx context.Context, target *node) {
+	r := d.runner
+	batch := Batch{Table: chooseItem(d.random, r.tables).name}
+	for batch.Token == "" || identity.SelectShard(identity.MakeTokenID(batch.Token), len(r.nodes)/len(d.replicas)) != d.record.Shard {
+		batch.Token = createToken(d.random)
+	}
+	batch = r.addBatch(batch, []uint32{0, 1}, 2)
+	if err := r.waitUntil(ctx, func() error { return r.sendInsert(ctx, target, batch, chooseItem(d.random, insertFormats)).getError() }); err != nil {
+		r.addFailure(ShardsAreIndependent, "insert into %s with a token of the stopped shard %d: %v", batch.Table, d.record.Shard, err)
+	}
+}
+
+// readRejected follows a read of the whole table, which has waited for the deliveries.
+func (r *runner) readRejected(ctx context.Context, source *table) error {
+	if r.upgrade != nil { // The previous release has created the table, without a queue.
+		return nil
+	}
+	return r.waitUntil(ctx, func() error {
+		read := r.executeRead(ctx, r.nodes[0], Read{Table: source.name, LastBatch: math.MaxUint32, IsSequential: true, IsRejected: true})
+		if read.Outcome == Succeeded {
+			appendRecord(&r.recorder, &r.history.RejectedReads, read)
+		}
+		return read.getError()
+	})
+}
+
+// canBeQueued reports whether the attempt can have saved batch in another shard than its home.
+func (i *Insert) canBeQueued(batch Batch) bool {
+	return batch.Token != "" && batch.Shard == 0 && (i.IsQueued || i.Outcome == Unknown || i.Outcome == Succeeded && i.IsNative)
+}
+
+// canBeUndelivered reports whether read, which has the data of one node, can precede the delivery of attempt.
+func (c *checker) canBeUndelivered(read *Read, attempt *Insert) bool {
+	return read.Shard != 0 && !read.IsFinal && attempt.canBeQueued(c.history.Batches[attempt.Batch])
+}
+
+// canBeQueuedDuring reports whether the shard of fault can have had the only copy of batch in its queue.
+func (c *checker) canBeQueuedDuring(batch uint32, fault DataLossFault) bool {
+	return slices.ContainsFunc(c.attempts[batch], func(attempt *Insert) bool {
+		return attempt.canBeQueued(c.history.Batches[batch]) && fault.isAtRisk(attempt.Operation)
+	})
+}
+
+// isQueuedConflict reports whether the success of insert is for checkRejectedReads to judge.
+func (c *checker) isQueuedConflict(insert *Insert) bool {
+	batch := c.history.Batches[insert.Batch]
+	return batch.Defect == TokenConflict && insert.Outcome == Succeeded && insert.canBeQueued(batch)
+}
+
+func (c *checker) checkRejectedReads() {
+	for index := range c.history.RejectedReads {
+		read := &c.history.RejectedReads[index]
+		for _, fragment := range read.Fragments {
+			if !c.isRequested(read, fragment) || c.history.Batches[fragment.Batch].Defect != TokenConflict || !slices.Contains(c.history.Batches[fragment.Batch].Fragments, fragment) {
+				c.addViolation(ConflictIsKept, "%+v is rejected; %s", fragment, describeRead(read))
+			}
+		}
+		for index := range c.history.Inserts {
+			insert := &c.history.Inserts[index]
+			if batch := c.history.Batches[insert.Batch]; c.isQueuedConflict(insert) && batch.Table == read.Table && insert.End < read.Start &&
+				!slices.Contains(read.Fragments, batch.Fragments[0]) && !c.canLackSaved(read, insert, batch.Fragments[0]) {
+				c.reportBatch(ConflictIsKept, batch.ID, "it was acknowledged, and is not among the rejected inserts; %s", describeRead(read))
+			}
+		}
+	}
+}
