@@ -135,7 +135,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} acknowledged rows are not in {{ $labels.table }}, because their tokens had been used for other values"
-          runbook: Queued inserts were rejected
+          runbook: The insert queue grows
       - alert: LodestoneKafkaStalled
         expr: lodestone_kafka_paused + lodestone_kafka_failing > 0
         for: 5m

@@ -61,14 +61,20 @@ func (h *Host) WaitForOwnDeliveries(ctx context.Context, table *schema.Table) er
 	if !table.HasInsertQueue() || h.node.Shard > table.ShardCount {
 		return nil
 	}
-	shards := insertqueue.ListQueueShards(schema.BlockID{}, h.node.Shard, table.ShardCount)
-	return cmp.Or(wait.RunAll(len(shards), len(shards), func(index int) error {
+	shards, home := insertqueue.ListQueueShards(schema.BlockID{}, h.node.Shard, table.ShardCount), h.node.Shard
+	if table.Growths != nil { // An insert can be queued for another home of its token.
+		shards, home = nil, 0
+		for shardNumber := range table.ShardCount {
+			shards = append(shards, shardNumber+1)
+		}
+	}
+	return cmp.Or(wait.RunAll(maxParallelQueueReads, len(shards), func(index int) error {
 		group := manifest.GroupID{Table: table.UUID, Shard: shards[index]}
 		position, backlogs, _ := h.config.Shards.ReadBacklogs(ctx, group)
 		if backlogs == nil {
 			return nil
 		}
-		return h.waitForDelivery(ctx, group, position, h.node.Shard)
+		return h.waitForDelivery(ctx, group, position, home)
 	})...)
 }
 

@@ -23,10 +23,25 @@ import (
 	"lodestone.example/lodestone.git/internal/node/server/admin"
 )
 
+const queueSection = "The insert queue grows"
+
 // scenarios has, for each section of the runbook, the failure that it repairs. run executes the section's
 // next block of commands, and requires texts in the output. Every scenario ends with verifyContent.
 var scenarios = map[string]func(f *fixture, run func(expectedTexts ...string)){
 	"First look": func(_ *fixture, run func(...string)) { run("HEALTHY", table, "s1r3") },
+	queueSection: func(f *fixture, run func(...string)) {
+		for _, node := range f.Nodes[4:] {
+			node.Kill()
+		}
+		f.insertBatches(8)
+		f.waitForStatus("the insert queue has rows", func(status admin.ClusterStatus) bool {
+			return slices.ContainsFunc(status.Problems, func(p admin.Problem) bool { return strings.Contains(p.Action, queueSection) })
+		})
+		run("acknowledged rows wait for it in other shards")
+		for _, node := range f.Nodes[4:] {
+			require.NoError(f.t, node.Start(f.t.Context()))
+		}
+	},
 	"Registry wiped": func(f *fixture, run func(...string)) {
 		f.wipeRegistry()
 		f.waitForHealth(admin.Critical)
@@ -243,6 +258,9 @@ func TestRunbook(t *testing.T) {
 			options := localcluster.Options{Restore: config.RestoreManual, Secure: true}
 			if strings.Contains(section, "lodestone-coordinator@") {
 				options.Coordinators = 3
+			}
+			if title == queueSection {
+				options.Shards = 2
 			}
 			f := startFixture(t, options)
 			blocks, workingDirectory := blockPattern.FindAllStringSubmatch(section, -1), t.TempDir()

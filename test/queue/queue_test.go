@@ -1,6 +1,8 @@
 package queue
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -8,6 +10,9 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/growth"
+	"lodestone.example/lodestone.git/internal/protocol/identity"
 )
 
 func TestRetriesCountOnceAndConflictsAreKept(t *testing.T) {
@@ -55,13 +60,13 @@ func TestDDLAppliesToQueuedRows(t *testing.T) {
 	f.commitDDL("ALTER TABLE events DROP PARTITION 0")
 	f.enqueue("detached", 5, 6)
 	f.commitDDL("ALTER TABLE events DETACH PARTITION 0")
-	f.commitDDL("ALTER TABLE events ADD COLUMN twice UInt64 DEFAULT id * 2")
+	f.commitDDL("ALTER TABLE events ADD COLUMN weight UInt64 DEFAULT 10")
 	f.enqueue("kept", 7, 8)
 	f.startNodes(f.home...)
 	f.requireResult(selectBatches, "detached\t[5]\ndropped\t[3]\nkept\t[7,8]")
 	f.query("ALTER TABLE events ATTACH PARTITION 0")
 	f.requireResult(selectBatches, "detached\t[5,6]\ndropped\t[3]\nkept\t[7,8]")
-	f.requireResult("SELECT sum(twice) FROM events", "58")
+	f.requireResult("SELECT sum(weight) FROM events", "50")
 	f.save("dropped", 3, 4)
 	f.requireResult("SELECT arraySort(groupArray(id)) FROM events WHERE batch = 'dropped'", "[3,4]")
 }
@@ -116,4 +121,52 @@ func TestViewCountsQueuedInsertOnce(t *testing.T) {
 	f.query("ALTER TABLE events DROP PARTITION 1")
 	f.requireResult(selectTotals, "earlier\t2\nnew\t3")
 	f.requireResult(selectBatches, "earlier\t[2]\nnew\t[4]")
+}
+
+func TestDeleteRemovesQueuedRows(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.killHome()
+	f.enqueue("partly", 1, 2, 3, 4)
+	f.enqueue("wholly", 5, 6)
+	// Two replicas store the conditions, but one with an empty disk completes no quorum.
+	require.NoError(t, f.home[1].Erase())
+	f.startNodes(f.home[:2]...)
+	f.commitDDL("DELETE FROM events WHERE batch = 'wholly' OR id = 1")
+	f.commitDDL("DELETE FROM events IN PARTITION 0 WHERE id < 4")
+	f.enqueue("later", 1, 2)
+	f.startNodes(f.home[2])
+	f.requireResult(selectBatches, "later\t[1,2]\npartly\t[3,4]")
+	f.node.WaitForResult(t, "SELECT min(is_done) FROM system.mutations", "1")
+	if !f.save("wholly", 5, 6).Duplicate {
+		t.Fatal("the retry of a deleted insert is no duplicate")
+	}
+	f.requireResult(selectBatches, "later\t[1,2]\npartly\t[3,4]")
+}
+
+// A token whose former home is down is queued too, and the delivery looks for it there.
+func TestMovedTokenCountsOnce(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	grown := &schema.Table{ShardCount: shardCount + 1, Growths: []schema.Growth{{PreviousShardCount: shardCount}}}
+	var names []string
+	for number := 0; len(names) < 4; number++ {
+		if name := fmt.Sprint("moved", number); growth.FindHomes(grown, identity.MakeTokenID(makeToken(name))).Former != nil {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	f.save(names[0], 1, 3)
+	f.save(names[1], 4, 5)
+	f.save(names[2], 7)
+	f.query("ALTER TABLE events DROP PARTITION 0")
+	f.GrowTo(t, grown.ShardCount)
+	f.query("ALTER TABLE events ADD SHARDS")
+	f.killHome()
+	f.enqueue(names[0], 1, 3)
+	f.enqueue(names[1], 4, 5)
+	f.enqueue(names[2], 9)
+	f.enqueue(names[3], 10, 11)
+	f.startNodes(f.home...)
+	f.requireResult(selectBatches, fmt.Sprintf("%s\t[1,3]\n%s\t[4,5]\n%s\t[7]\n%s\t[10,11]", names[0], names[1], names[2], names[3]))
+	f.requireResult("SELECT id FROM events SETTINGS read_rejected_inserts = 1", "9")
+	f.Nodes[3*shardCount].WaitForResult(t, "SELECT arraySort(groupArray(id)) FROM events SETTINGS read_scope = 'replica'", "[10,11]")
 }

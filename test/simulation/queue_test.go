@@ -269,7 +269,7 @@ func (r *deliveryRun) buildPart(plan *replay.Part, indexes []int, target replay.
 			if written.block.IsPositional = false; written.block != converted.getBlock() {
 				r.fail("%s is delivered under another identity than its client has sent", record.share)
 			}
-			part.records = append(part.records, insertRecord{written, tableVersion})
+			part.records = append(part.records, insertRecord{share: written, tableVersion: tableVersion})
 		}
 	}
 	return part

@@ -12,10 +12,13 @@ import (
 // waitForQueue returns once the inserts that were queued before the call are in their homes. Without onCluster, it waits only
 // for those of this node's shard.
 func (e *Engine) waitForQueue(ctx context.Context, table *schema.Table, onCluster bool) error {
-	if onCluster {
-		return e.config.Host.DrainQueues(ctx, table)
+	if !onCluster {
+		return e.config.Host.WaitForOwnDeliveries(ctx, table)
 	}
-	return e.config.Host.WaitForOwnDeliveries(ctx, table)
+	if err := e.checkShardCount(table); err != nil {
+		return err
+	}
+	return e.config.Host.DrainQueues(ctx, table)
 }
 
 // queueRow has Home 0 for the rejected inserts.

@@ -62,7 +62,7 @@ func GetEndVersion(d schema.Delete) uint64 {
 
 // AffectsPartition reports whether d can remove rows of a partition.
 func AffectsPartition(d schema.Delete, partitionID string) bool {
-	return d.PartitionID == "" || d.PartitionID == partitionID
+	return manifest.CoversPartition(d.PartitionID, partitionID)
 }
 
 // IsConditionNeeded reports whether a replica keeps the condition of d. retainedVersion is the lowest applied version among

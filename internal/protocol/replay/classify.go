@@ -277,7 +277,11 @@ func (h History) listShareDoubts(share Share, verdict manifest.Verdict) (reasons
 }
 
 // hasMoved reports whether an added shard can have a retry of candidate. None has while this shard has rows of it.
+// The delivery of a queued insert looks in each home.
 func (h History) hasMoved(candidate Candidate) bool {
+	if manifest.IsQueuePartition(candidate.Shares[0].File.Partition) {
+		return false
+	}
 	var versions []uint64
 	for _, share := range candidate.Shares {
 		versions = append(versions, share.GetOriginalVersion())

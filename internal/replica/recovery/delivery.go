@@ -23,6 +23,7 @@ import (
 const (
 	deliveryTimeout    = time.Minute
 	deliveryRetryDelay = 200 * time.Millisecond
+	maxParallelLookups = 32
 )
 
 // Deliverer empties the insert queue of a group while this replica leads it. Package insertqueue makes its decisions.
@@ -95,6 +96,8 @@ type deliveryRun struct {
 	plan   insertqueue.Plan
 	files  []inventory.File
 	pinned []*part.File
+	// askedShards can have taken an insert, or have had it before.
+	askedShards map[int]bool
 }
 
 // planRun runs under the mutex. It returns nil if the replica can deliver nothing now.
@@ -139,27 +142,27 @@ func (r *deliveryRun) writeInserts(ctx context.Context) error {
 		r.handles[file], file.Partition, files = handle, manifest.GetTargetPartition(file.Partition), append(files, file)
 	}
 	dequeue := &replication.Dequeue{Dequeue: manifest.Dequeue{Parts: r.plan.Parts}, PlannedAt: r.plan.Position}
-	askedShards := map[int]bool{}
+	r.askedShards = map[int]bool{}
 	err := replay.ScanBatches(files, func(batch replay.Batch) error {
 		indexesByHome := map[int][]int{}
 		for index, block := range batch.Blocks {
-			home := growth.FindHomes(r.table, insertqueue.MaskID(block.ID)).Present
+			home := r.findHomes(block).Present
 			indexesByHome[home] = append(indexesByHome[home], index)
 		}
 		var rejected []int
 		for _, home := range slices.Sorted(maps.Keys(indexesByHome)) {
-			refused, err := r.writeBlocks(ctx, batch, indexesByHome[home], home, replay.Home)
+			refused, err := r.writeToHome(ctx, batch, indexesByHome[home], home)
 			if err != nil {
 				return err
 			}
-			rejected, askedShards[home] = append(rejected, refused...), true
+			rejected = append(rejected, refused...)
 		}
 		return r.keepRejected(ctx, batch, rejected)
 	})
 	if err != nil {
 		return err
 	}
-	for shardNumber := range askedShards {
+	for shardNumber := range r.askedShards {
 		position, err := r.group.Shards.ReadPosition(ctx, manifest.GroupID{Table: r.table.UUID, Shard: shardNumber})
 		if err != nil {
 			return err
@@ -175,8 +178,79 @@ func (r *deliveryRun) writeInserts(ctx context.Context) error {
 	})
 }
 
-// writeBlocks saves the blocks of batch with the ascending indexes as one entry of a shard. It returns those that are refused for good.
-func (r *deliveryRun) writeBlocks(ctx context.Context, batch replay.Batch, indexes []int, shardNumber int, target replay.Destination) (refused []int, err error) {
+func (r *deliveryRun) findHomes(queued manifest.Block) growth.Homes {
+	return growth.FindHomes(r.table, insertqueue.MaskID(queued.ID))
+}
+
+var errLookupsNeeded = errors.New("a token has former homes that can have its insert")
+
+// writeToHome is writeBlocks for inserts with the same present home. It looks for a moved token in its former homes, after that home has
+// reported a SalvageLookupTicket, and writes only while it reports the same. Package growth has the rules.
+func (r *deliveryRun) writeToHome(ctx context.Context, batch replay.Batch, indexes []int, home int) (rejected []int, err error) {
+	var lookupTicket *manifest.Ticket
+	for indexes != nil {
+		var reportedTicket manifest.Ticket
+		r.askedShards[home] = true
+		refused, err := r.writeBlocks(ctx, batch, indexes, home, replay.Home, func(index int, selection shard.Selection) (bool, error) {
+			reportedTicket = selection.SalvageLookupTicket
+			if len(selection.SavedPartitions) == 0 && r.findHomes(batch.Blocks[index]).Former != nil && (lookupTicket == nil || *lookupTicket != reportedTicket) {
+				return false, errLookupsNeeded
+			}
+			return true, nil
+		})
+		if !errors.Is(err, errLookupsNeeded) {
+			return append(rejected, refused...), err
+		}
+		lookupTicket = &reportedTicket
+		if indexes, refused, err = r.askFormerHomes(ctx, batch, indexes); err != nil {
+			return nil, err
+		}
+		rejected = append(rejected, refused...)
+	}
+	return rejected, nil
+}
+
+// askFormerHomes returns as absent those of indexes that no former home decides. It completes an insert that one has in part.
+func (r *deliveryRun) askFormerHomes(ctx context.Context, batch replay.Batch, indexes []int) (absent, rejected []int, err error) {
+	decidingShards, outcomes := make([]int, len(indexes)), make([]shard.Outcome, len(indexes))
+	wait.RunAll(maxParallelLookups, len(indexes), func(offset int) error {
+		queued := batch.Blocks[indexes[offset]]
+		decidingShards[offset], outcomes[offset] = r.group.Shards.LookUpFormerHomes(ctx, r.table, replay.Home.ConvertBlock(queued), r.findHomes(queued).Former)
+		return nil
+	})
+	for offset, index := range indexes {
+		formerHome, err := decidingShards[offset], outcomes[offset].Err
+		if formerHome == 0 {
+			absent = append(absent, index)
+			continue
+		}
+		var refused []int
+		if r.askedShards[formerHome] = true; errors.Is(err, shard.ErrIncompleteInFormerHome) {
+			refused, err = r.writeBlocks(ctx, batch, []int{index}, formerHome, replay.Home, func(_ int, selection shard.Selection) (bool, error) {
+				if !growth.HasBegun(selection) {
+					return false, errLookupsNeeded
+				}
+				return growth.MayWriteInFormerHome(selection), nil
+			})
+		}
+		if refused != nil || isConflict(err) {
+			rejected = append(rejected, index)
+		} else if err != nil && !errors.Is(err, shard.ErrDetached) {
+			return nil, nil, err
+		}
+	}
+	return absent, rejected, nil
+}
+
+func isConflict(err error) bool {
+	return errors.Is(err, shard.ErrTokenConflict) || errors.Is(err, shard.ErrOtherSeed) || errors.Is(err, shard.ErrMovedPartitions)
+}
+
+// writeBlocks saves the blocks of batch with the ascending indexes as one entry of a shard. It returns those that are refused for good,
+// by the shard or by mayWrite, which can be nil.
+func (r *deliveryRun) writeBlocks(ctx context.Context, batch replay.Batch, indexes []int, shardNumber int, target replay.Destination,
+	mayWrite func(index int, selection shard.Selection) (bool, error),
+) (refused []int, err error) {
 	request := shard.InsertRequest{Table: r.table, Shard: shardNumber, IsVersionExact: true, IsThrottled: true, IsBackfill: true}
 	for _, index := range indexes {
 		request.Blocks = append(request.Blocks, target.ConvertBlock(batch.Blocks[index]))
@@ -191,6 +265,13 @@ func (r *deliveryRun) writeBlocks(ctx context.Context, batch replay.Batch, index
 		var selected []shard.Selection
 		for _, selection := range selections {
 			rows, isKnown := replay.SelectQueuedRows(selection)
+			if mayWrite != nil {
+				isAllowed, err := mayWrite(indexes[selection.Block], selection)
+				if err != nil {
+					return nil, nil, err
+				}
+				isKnown = isKnown && isAllowed
+			}
 			if isOmitted[selection.Block], rows.Block = !isKnown, indexes[selection.Block]; isKnown {
 				selected = append(selected, rows)
 			}
@@ -205,8 +286,7 @@ func (r *deliveryRun) writeBlocks(ctx context.Context, batch replay.Batch, index
 	}
 	for offset, outcome := range r.group.Shards.Insert(ctx, request) {
 		switch {
-		case errors.Is(outcome.Err, shard.ErrTokenConflict), errors.Is(outcome.Err, shard.ErrOtherSeed), errors.Is(outcome.Err, shard.ErrMovedPartitions),
-			isOmitted[offset] && (outcome.Err == nil || errors.Is(outcome.Err, shard.ErrDetached)):
+		case isConflict(outcome.Err), isOmitted[offset] && (outcome.Err == nil || errors.Is(outcome.Err, shard.ErrDetached)):
 			refused = append(refused, indexes[offset])
 		case outcome.Err != nil && !errors.Is(outcome.Err, shard.ErrDetached):
 			return nil, outcome.Err
@@ -220,7 +300,7 @@ func (r *deliveryRun) keepRejected(ctx context.Context, batch replay.Batch, inde
 		return nil
 	}
 	r.group.Logger.Error("the home of queued inserts has their tokens with other values, so they are kept as rejected", "count", len(indexes))
-	refused, err := r.writeBlocks(ctx, batch, slices.Sorted(slices.Values(indexes)), r.group.ID.Shard, replay.Rejected)
+	refused, err := r.writeBlocks(ctx, batch, slices.Sorted(slices.Values(indexes)), r.group.ID.Shard, replay.Rejected, nil)
 	if refused != nil {
 		return errcode.New(errcode.LogicalError, "%d rejected inserts conflict with each other", len(refused))
 	}

@@ -189,15 +189,15 @@ func (m *shardMonitor) recordQueued(home, queueShard int) {
 
 // beginBypass runs under the mutex.
 func (m *shardMonitor) beginBypass(shardNumber, shardCount int, isDown bool) {
-	s, cause := m.getShard(shardNumber), "down"
+	s, counter := m.getShard(shardNumber), downShardBypasses
 	s.cancelDirect()
 	s.isDown, s.queueShard, s.queuedAt, m.bypassedCount = isDown, 0, time.Now(), m.bypassedCount+1
 	var minimumTime time.Duration
 	if !isDown {
 		s.bypassTime = insertqueue.GetBypassTime(s.bypassTime, time.Since(s.resumedAt))
-		minimumTime, cause = s.bypassTime, "slow"
+		minimumTime, counter = s.bypassTime, slowShardBypasses
 	}
-	shardBypasses.WithLabelValues(cause).Inc()
+	counter.Inc()
 	go func() {
 		for endTime := time.Now().Add(minimumTime); m.needsBypass(shardNumber, shardCount, endTime); {
 			time.Sleep(watchInterval)

@@ -74,6 +74,8 @@ func (r *commitRequest) getMaxQueueDelay() time.Duration {
 type outcome struct {
 	isDuplicate bool
 	err         error
+	// bypassedShard, if not 0, is the shard whose bypass has ended a watched attempt.
+	bypassedShard int
 }
 
 func (o outcome) String() string {

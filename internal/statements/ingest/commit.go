@@ -132,7 +132,7 @@ func (i *Insert) followDefinition(ctx context.Context, attempt func() outcome) o
 
 func (i *Insert) writeRows(ctx context.Context, target insertid.Request) outcome {
 	if target.FormerShards != nil {
-		return i.writeMovedToken(ctx, target)
+		return i.writeMovedToken(ctx, target, runLookup, i.writeToShard)
 	}
 	return i.writeToShard(ctx, target)
 }

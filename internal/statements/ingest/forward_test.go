@@ -64,7 +64,7 @@ func TestLateForwardResultDecidesDuplicate(t *testing.T) {
 				return save()
 			}
 			result, err := insertText(t.Context(), f.follower, Options{Deduplicate: true}, "CSV", "1,1,a\n")
-			if actual, partCount := (outcome{result.Duplicate, err}).String(), len(f.readNumbers(1)); actual != expected || partCount != 1 {
+			if actual, partCount := (outcome{isDuplicate: result.Duplicate, err: err}).String(), len(f.readNumbers(1)); actual != expected || partCount != 1 {
 				t.Errorf("outcome %s (%v) with %d parts, expected %s with 1", actual, err, partCount, expected)
 			}
 		})

@@ -56,7 +56,7 @@ func TestBlockIDDecidesDuplicates(t *testing.T) {
 		{Options{Token: "u"}, "JSONEachRow", `{"id":7,"day":1}`, "saved"},
 	} {
 		result, err := insertText(t.Context(), f.follower, step.options, step.format, step.data)
-		if actual := (outcome{result.Duplicate, err}).String(); actual != step.expected {
+		if actual := (outcome{isDuplicate: result.Duplicate, err: err}).String(); actual != step.expected {
 			t.Errorf("%+v with %q: %s (%v), expected %s", step.options, step.data, actual, err, step.expected)
 		}
 	}
@@ -244,7 +244,7 @@ func TestForwardFailures(t *testing.T) {
 			defer close(unfreeze)
 			c.prepare(f, unfreeze)
 			result, err := insertText(t.Context(), f.follower, Options{}, "CSV", "1,1,a\n")
-			if actual := (outcome{result.Duplicate, err}).String(); actual != c.expected {
+			if actual := (outcome{isDuplicate: result.Duplicate, err: err}).String(); actual != c.expected {
 				t.Errorf("%s (%v), expected %s", actual, err, c.expected)
 			}
 			if rowCount := len(slices.Concat(f.readNumbers(1)...)); rowCount != c.expectedRowCount {

@@ -14,25 +14,43 @@ import (
 var errExpiredInFormerHome = errcode.New(errcode.BadArguments, "an earlier attempt of this insert was saved before ADD SHARDS, and its rows have partly expired and "+
 	"partly been dropped; send the dropped rows with a new insert_deduplication_token")
 
+// lookupRunner calls lookUp, which asks only shardNumber.
+type lookupRunner func(ctx context.Context, shardNumber int, lookUp func(context.Context) error) outcome
+
+func runLookup(ctx context.Context, _ int, lookUp func(context.Context) error) outcome {
+	return outcome{err: lookUp(ctx)}
+}
+
 // writeMovedToken saves an insert whose token has former homes. Package growth has the rules.
-func (i *Insert) writeMovedToken(ctx context.Context, target insertid.Request) outcome {
+func (i *Insert) writeMovedToken(ctx context.Context, target insertid.Request, run lookupRunner, write func(context.Context, insertid.Request) outcome) outcome {
 	formerShards := target.FormerShards
 	target.FormerShards = nil
 	for {
-		ticket, err := i.service.getSalvageLookupTicket(ctx, target)
-		if err != nil {
-			return outcome{err: err}
-		}
 		attempt := target
-		switch formerShard, found := i.service.config.LookUpFormerHomes(ctx, target.Table, target.GetBlock(), formerShards); {
-		case formerShard == 0:
-			attempt.SalvageLookupTicket = ticket
-		case errors.Is(found.Err, shard.ErrIncompleteInFormerHome):
-			attempt.Shard, attempt.IsInFormerHome = formerShard, true
-		default:
-			return outcome{isDuplicate: found.Duplicate, err: found.Err}
+		result := run(ctx, target.Shard, func(ctx context.Context) (err error) {
+			attempt.SalvageLookupTicket, err = i.service.getSalvageLookupTicket(ctx, target)
+			return err
+		})
+		if result.err != nil {
+			return result
 		}
-		if result := i.writeToShard(ctx, attempt); !errors.Is(result.err, contentid.ErrLookupsOutdated) {
+		for index, formerShard := range formerShards {
+			var found shard.Outcome
+			var decidingShard int
+			result = run(ctx, formerShard, func(ctx context.Context) error {
+				decidingShard, found = i.service.config.LookUpFormerHomes(ctx, target.Table, target.GetBlock(), formerShards[index:index+1])
+				return found.Err
+			})
+			if errors.Is(found.Err, shard.ErrIncompleteInFormerHome) {
+				attempt.Shard, attempt.IsInFormerHome, attempt.SalvageLookupTicket = formerShard, true, nil
+				break
+			}
+			if decidingShard != 0 {
+				result.isDuplicate = found.Duplicate
+				return result
+			}
+		}
+		if result := write(ctx, attempt); !errors.Is(result.err, contentid.ErrLookupsOutdated) {
 			return result
 		}
 		i.service.salvageLookupTickets.Delete(target.GetGroup())

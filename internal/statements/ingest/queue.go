@@ -77,16 +77,15 @@ func (i *Insert) WatchShard(ctx context.Context, shardNumber int) (_ context.Con
 
 // writeOrQueue saves the rows in their home. If that is down or slow, it saves them in the queue of another shard.
 func (i *Insert) writeOrQueue(ctx context.Context, target insertid.Request) outcome {
-	isTooLong := func(partition *partitionRows) bool { return !insertqueue.CanQueuePartition(target.Shard, partition.id) }
+	isTooLong := func(partition *partitionRows) bool { return !insertqueue.CanQueuePartition(target.Shard, partition.id) } // No former home has a longer number.
 	if !i.canQueue() || slices.ContainsFunc(i.partitions, isTooLong) {
 		return i.writeRows(ctx, target)
 	}
-	monitor, home := i.getMonitor(), target.Shard
-	if !monitor.isBypassed(home) {
-		if result, isBypassed := i.writeWatched(ctx, target, slices.Clone(i.partitions)); !isBypassed {
-			return result
-		}
+	result := i.writeDirectly(ctx, target)
+	if result.bypassedShard == 0 {
+		return result
 	}
+	monitor, home := i.getMonitor(), result.bypassedShard // It can be a former home. The delivery finds the homes again.
 	isAdmitted, err := monitor.admitToQueue(home, i.admission.startTime)
 	if err != nil {
 		return outcome{err: err}
@@ -94,45 +93,71 @@ func (i *Insert) writeOrQueue(ctx context.Context, target insertid.Request) outc
 	var refusal error
 	queueShards := slices.DeleteFunc(insertqueue.ListQueueShards(target.BlockID, home, i.table.ShardCount), monitor.isBypassed)
 	for index := 0; isAdmitted && index < min(len(queueShards), maxQueueAttempts); index++ {
-		result, isBypassed := i.writeToQueue(ctx, target, queueShards[index])
+		result := i.writeToQueue(ctx, target, home, queueShards[index])
 		if result.err == nil {
 			monitor.recordQueued(home, queueShards[index])
 			queuedInserts.Inc()
 			i.result.IsQueued = true
 		}
-		if !isBypassed && !identity.MayChangeShard(result.err) {
+		if result.bypassedShard == 0 && !identity.MayChangeShard(result.err) {
 			return result
 		}
 		refusal = result.err
 	}
-	result := i.writeRows(ctx, target)
+	result = i.writeRows(ctx, target)
 	if errcode.Is(refusal, errcode.TooManyParts) && identity.MayChangeShard(result.err) {
 		result.err = errcode.New(errcode.TooManyParts, "%w; the home of the insert: %v", refusal, result.err)
 	}
 	return result
 }
 
-func (i *Insert) writeToQueue(ctx context.Context, target insertid.Request, queueShard int) (result outcome, isBypassed bool) {
+// writeDirectly is writeRows, unless a home of the token is bypassed.
+func (i *Insert) writeDirectly(ctx context.Context, target insertid.Request) outcome {
+	homes := append(slices.Clip(target.FormerShards), target.Shard)
+	if index := slices.IndexFunc(homes, i.getMonitor().isBypassed); index >= 0 {
+		return outcome{bypassedShard: homes[index]}
+	}
+	write := func(ctx context.Context, target insertid.Request) outcome {
+		return i.writeWatched(ctx, target, slices.Clone(i.partitions))
+	}
+	if target.FormerShards == nil {
+		return write(ctx, target)
+	}
+	return i.writeMovedToken(ctx, target, i.runWatchedLookup, write)
+}
+
+func (i *Insert) runWatchedLookup(ctx context.Context, shardNumber int, lookUp func(context.Context) error) (result outcome) {
+	ctx, finish := i.WatchShard(ctx, shardNumber)
+	if result.err = lookUp(ctx); finish(cmp.Or(result.err, insertid.ErrAbsent)) { // Success would record its latency as that of an insert.
+		result.bypassedShard = shardNumber
+	}
+	return result
+}
+
+func (i *Insert) writeToQueue(ctx context.Context, target insertid.Request, home, queueShard int) outcome {
 	partitions := column.MapSlice(i.partitions, func(partition *partitionRows) *partitionRows {
 		queued := *partition
-		queued.id = manifest.MakeQueuedPartition(target.Shard, partition.id)
+		queued.id = manifest.MakeQueuedPartition(home, partition.id)
 		return &queued
 	})
-	target.Shard, target.BlockID = queueShard, insertqueue.MaskID(target.BlockID)
+	target.Shard, target.FormerShards, target.BlockID = queueShard, nil, insertqueue.MaskID(target.BlockID)
 	return i.writeWatched(ctx, target, partitions)
 }
 
-// writeWatched is writeRows for an attempt that ends when its shard is bypassed. Such an attempt can still read the IDs of partitions.
-func (i *Insert) writeWatched(ctx context.Context, target insertid.Request, partitions []*partitionRows) (result outcome, isBypassed bool) {
+// writeWatched is writeToShard for an attempt that ends when its shard is bypassed. Such an attempt can still read the IDs of partitions.
+func (i *Insert) writeWatched(ctx context.Context, target insertid.Request, partitions []*partitionRows) outcome {
 	ctx, finish := i.WatchShard(ctx, target.Shard)
 	request := i.makeCommitRequest(ctx, target)
 	request.partitions = partitions
 	i.admission.dropEstimate()
-	result = i.service.commitBuffered(request)
-	if isBypassed = finish(result.err); isBypassed && (request.abandon() || errcode.Is(result.err, errcode.UnknownStatusOfInsert)) {
+	result := i.service.commitBuffered(request)
+	if !finish(result.err) {
+		return result
+	}
+	if result.bypassedShard = target.Shard; request.abandon() || errcode.Is(result.err, errcode.UnknownStatusOfInsert) {
 		i.otherAttemptError = cmp.Or(i.otherAttemptError, errBypassed)
 	}
-	return result, isBypassed
+	return result
 }
 
 // abandon keeps the batch of the request from reading its rows, and from writing them under any later ticket. A drop that follows the

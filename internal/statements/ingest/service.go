@@ -85,6 +85,8 @@ var (
 	shardBypasses = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "lodestone_shard_bypasses_total", Help: "How often this node has begun to queue the inserts of a shard, by whether that was down or slow.",
 	}, []string{"cause"})
+	downShardBypasses, slowShardBypasses = shardBypasses.WithLabelValues("down"), shardBypasses.WithLabelValues("slow")
+
 	builtParts = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "lodestone_built_parts_total", Help: "Parts built from inserts on this node.",
 	})
