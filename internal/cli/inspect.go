@@ -53,7 +53,7 @@ func inspectPath(output io.Writer, path string) error {
 	}
 	for index := 0; index < len(entries) && err == nil; index++ {
 		entry := entries[index]
-		if _, err = fmt.Fprintf(output, "packed part %s: %d bytes at offset %d\n", entry.StagedName, entry.SizeBytes, entry.Offset); err == nil {
+		if _, err = fmt.Fprintf(output, "packed part %s: %d bytes at offset %d\n", entry.Staged.FileName(), entry.SizeBytes, entry.Offset); err == nil {
 			err = part.Describe(output, io.NewSectionReader(file, entry.Offset, entry.SizeBytes), entry.SizeBytes)
 		}
 	}

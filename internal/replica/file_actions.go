@@ -178,7 +178,7 @@ func (h *Host) Restart(ctx context.Context, tableUUID string) error {
 	}
 	g.runLocked(func() { files = slices.DeleteFunc(files, g.machine.Inventory().HasFile) })
 	files = slices.DeleteFunc(files, func(file inventory.File) bool {
-		if g.files.IsRetired(file.FileName()) {
+		if g.files.IsRetired(file) {
 			return true
 		}
 		_, err := g.files.FS.Stat(g.files.GetPartPath(file.FileName()))

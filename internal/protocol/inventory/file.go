@@ -90,7 +90,10 @@ func ParseFileName(name string) (File, bool) {
 
 // compareFiles orders the files of a partition so that a file precedes those that it contains.
 func compareFiles(a, b File) int {
-	return cmp.Or(cmp.Compare(a.Min, b.Min), cmp.Compare(b.Max, a.Max), cmp.Compare(b.DeleteVersion, a.DeleteVersion), cmp.Compare(b.Level, a.Level),
+	if a.Min != b.Min {
+		return cmp.Compare(a.Min, b.Min)
+	}
+	return cmp.Or(cmp.Compare(b.Max, a.Max), cmp.Compare(b.DeleteVersion, a.DeleteVersion), cmp.Compare(b.Level, a.Level),
 		cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.AttemptIDSum, b.AttemptIDSum), cmp.Compare(a.RowCount, b.RowCount))
 }
 
@@ -104,13 +107,16 @@ type StagedFile struct {
 }
 
 // FileName returns the name of the file in its directory.
-func (s StagedFile) FileName() string {
-	name := strconv.AppendUint(append(append(make([]byte, 0, usualNameBytes), s.Partition...), '_'), uint64(s.Ticket.Epoch), 16)
+func (s StagedFile) FileName() string { return string(s.AppendName(make([]byte, 0, usualNameBytes))) }
+
+// AppendName appends FileName.
+func (s StagedFile) AppendName(name []byte) []byte {
+	name = strconv.AppendUint(append(append(name, s.Partition...), '_'), uint64(s.Ticket.Epoch), 16)
 	name = strconv.AppendUint(append(name, '_'), s.Ticket.Sequence, 10)
 	name = strconv.AppendUint(append(name, '.'), s.RowCount, 10)
 	name = strconv.AppendUint(append(name, '_'), s.AttemptIDSum, 16)
 	name = hex.AppendEncode(append(name, '.'), s.BlockID[:8])
-	return string(append(hex.AppendEncode(append(name, '_'), s.BlockID[8:]), stagedSuffix...))
+	return append(hex.AppendEncode(append(name, '_'), s.BlockID[8:]), stagedSuffix...)
 }
 
 // GetFile returns what the file becomes if the entry at index logs its ticket.

@@ -117,7 +117,7 @@ func (v *Inventory) AddFile(file File) {
 }
 
 func (p *partition) addFile(file File) {
-	if index, found := slices.BinarySearchFunc(p.files, file, compareFiles); !found {
+	if index, found := p.findFile(file); !found {
 		p.files = slices.Insert(p.files, index, file)
 	}
 }
@@ -230,8 +230,16 @@ func (v *Inventory) HasFile(file File) bool {
 }
 
 func (p *partition) hasFile(file File) bool {
-	_, found := slices.BinarySearchFunc(p.files, file, compareFiles)
+	_, found := p.findFile(file)
 	return found
+}
+
+// findFile is a binary search that is fast for a new insert.
+func (p *partition) findFile(file File) (index int, found bool) {
+	if len(p.files) == 0 || p.files[len(p.files)-1].Min < file.Min {
+		return len(p.files), false
+	}
+	return slices.BinarySearchFunc(p.files, file, compareFiles)
 }
 
 // ApplyInsert gives the staged files of an insert entry, which state has just applied, their final names. Its cost does not
@@ -241,6 +249,7 @@ func (v *Inventory) ApplyInsert(state *manifest.Manifest, entry *manifest.Entry)
 	isOfEntry := matchTicket(entry)
 	for _, part := range entry.Insert.Parts {
 		file, local, expected := getInsertedFile(entry.Position, part), v.ensurePartition(part.Partition), state.Partitions[part.Partition]
+		file.Partition = expected.ID // All files then share one string, which stays in the processor's cache.
 		_, isDirty := v.dirty[part.Partition]
 		isSettled := !isDirty && len(local.missing) == 0 && len(local.files) == len(local.served) &&
 			local.expectedCount == len(expected.Parts)-1 && local.rebuiltIn == state.RebuiltIn

@@ -105,7 +105,7 @@ type reconciliation struct {
 	expected   *manifest.Partition
 	local      *partition
 	conditions Conditions
-	discarded  map[File]bool
+	discarded  []File
 	wasServed  []File // Before this pass. It is set only in a history from part files.
 }
 
@@ -144,7 +144,11 @@ func (r *reconciliation) run() (hasActivated bool) {
 	}
 	r.quarantineOrphans()
 	if len(r.discarded) > 0 {
-		local.files = slices.DeleteFunc(local.files, func(file File) bool { return r.discarded[file] })
+		slices.SortFunc(r.discarded, compareFiles)
+		local.files = slices.DeleteFunc(local.files, func(file File) bool {
+			_, isDiscarded := slices.BinarySearchFunc(r.discarded, file, compareFiles)
+			return isDiscarded
+		})
 	}
 	for _, part := range local.missing {
 		if len(local.staged) > 0 && part.Min == part.Max && r.activateMissing(GetFile(r.state, r.expected.ID, part)) {
@@ -351,12 +355,7 @@ func (r *reconciliation) hasVoidWithin(minIndex, maxIndex uint64) bool {
 	return slices.ContainsFunc(r.expected.Tombstones, func(t manifest.Tombstone) bool { return t.Voided && t.Min <= maxIndex && minIndex <= t.Max })
 }
 
-func (r *reconciliation) discard(file File) {
-	if r.discarded == nil {
-		r.discarded = map[File]bool{}
-	}
-	r.discarded[file] = true
-}
+func (r *reconciliation) discard(file File) { r.discarded = append(r.discarded, file) }
 
 // remove deletes a file whose range shows that its rows are dropped or in another file. A history from part files
 // lacks the older files that were absent then, even within its ranges. It vouches only for those that it has served.

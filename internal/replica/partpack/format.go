@@ -59,15 +59,18 @@ func ParseName(name string) (isPack, isStaged bool) {
 
 // Entry is one part in the table of contents of a pack.
 type Entry struct {
-	StagedName        string // The name that the part has as a staged file.
+	Staged            inventory.StagedFile
 	Offset, SizeBytes int64
 }
 
 // encodeContents returns the bytes that precede the parts of entries, and sets their offsets.
 func encodeContents(entries []Entry) []byte {
-	data := binary.AppendUvarint(append([]byte(magic), 0, 0, 0, 0), formatVersion)
+	const usualEntryBytes = 96
+	data := binary.AppendUvarint(append(append(make([]byte, 0, usualEntryBytes*len(entries)), magic...), 0, 0, 0, 0), formatVersion)
+	var name []byte
 	for _, entry := range entries {
-		data = append(binary.AppendUvarint(data, uint64(len(entry.StagedName))), entry.StagedName...)
+		name = entry.Staged.AppendName(name[:0])
+		data = append(binary.AppendUvarint(data, uint64(len(name))), name...)
 		data = binary.AppendUvarint(data, uint64(entry.SizeBytes))
 	}
 	binary.LittleEndian.PutUint32(data[len(magic):], uint32(len(data)-prefixBytes))
@@ -122,8 +125,8 @@ func decodeEntries(data []byte, offset int64) (entries []Entry, err error) {
 		nameBytes := takeNumber(len(data))
 		name := string(data[:min(nameBytes, len(data))])
 		data = data[len(name):]
-		entry := Entry{StagedName: name, Offset: offset, SizeBytes: int64(takeNumber(MaxPartBytes))}
-		_, isStaged := inventory.ParseStagedFileName(name)
+		staged, isStaged := inventory.ParseStagedFileName(name)
+		entry := Entry{Staged: staged, Offset: offset, SizeBytes: int64(takeNumber(MaxPartBytes))}
 		entries, offset, isValid = append(entries, entry), offset+entry.SizeBytes, isValid && isStaged
 	}
 	if !isValid || len(entries) == 0 {

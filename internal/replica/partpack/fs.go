@@ -33,9 +33,9 @@ type FS struct {
 	prefix string // Of the paths in config.Directory.
 
 	// mutex guards the maps. It follows the mutex of a pack, and no disk call runs under it.
-	mutex   sync.Mutex
-	members map[string]*member // By the name that is shown.
-	packs   map[packName]*pack
+	mutex      sync.Mutex
+	packs      map[packName]*pack
+	packsByKey map[packKey][]*pack // Those that have members. The lists are immutable.
 }
 
 // Config configures an FS.
@@ -50,26 +50,18 @@ type Config struct {
 
 type pack struct {
 	// mutex guards the file, the fields below and those of the members.
-	mutex     sync.RWMutex
-	name      packName
-	path      string
-	reader    *part.File // Of path.
-	members   []*member
-	liveCount int
+	mutex  sync.RWMutex
+	name   packName
+	path   string
+	reader *part.File // Of path.
+	memberTable
 	removedAt time.Time // Of the first removed member that the file still has, or zero.
-}
-
-// member is a part in a pack.
-type member struct {
-	Entry
-	pack *pack
-	name string // Empty after its removal. A change needs both mutexes.
 }
 
 // New returns filesystem with the packs of config.Directory. It performs no I/O.
 func New(filesystem vfs.FS, config Config) *FS {
 	prefix := strings.TrimSuffix(filesystem.PathJoin(config.Directory, "x"), "x")
-	return &FS{FS: filesystem, config: config, prefix: prefix, members: map[string]*member{}, packs: map[packName]*pack{}}
+	return &FS{FS: filesystem, config: config, prefix: prefix, packs: map[packName]*pack{}, packsByKey: map[packKey][]*pack{}}
 }
 
 // GetPath returns the path of name in the directory.
@@ -94,51 +86,9 @@ func (f *FS) listPacks() []*pack {
 // Unwrap implements vfs.FS.
 func (f *FS) Unwrap() vfs.FS { return f.FS }
 
-func (f *FS) findMember(path string) *member {
-	name, isInDirectory := strings.CutPrefix(path, f.prefix)
-	if !isInDirectory {
-		return nil
-	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.members[name]
-}
-
-// lockMember returns the member at path with its pack locked for a change, or nil.
-func (f *FS) lockMember(path string) *member {
-	for {
-		m := f.findMember(path)
-		if m == nil {
-			return nil
-		}
-		if m.pack.mutex.Lock(); m.name == path[len(f.prefix):] {
-			return m
-		}
-		m.pack.mutex.Unlock()
-	}
-}
-
-// viewMember calls view with the member at path, which stays unchanged meanwhile. It reports whether there is one.
-func (f *FS) viewMember(path string, view func(*member)) bool {
-	for {
-		m := f.findMember(path)
-		if m == nil {
-			return false
-		}
-		m.pack.mutex.RLock()
-		isCurrent := m.name == path[len(f.prefix):]
-		if isCurrent {
-			view(m)
-		}
-		if m.pack.mutex.RUnlock(); isCurrent {
-			return true
-		}
-	}
-}
-
 // GetStoredPath returns the path of the file that has the bytes of path: its pack, or path itself.
 func (f *FS) GetStoredPath(path string) string {
-	f.viewMember(path, func(m *member) { path = m.pack.path })
+	f.viewMember(path, func(p *pack, _ *member) { path = p.path })
 	return path
 }
 
@@ -152,7 +102,7 @@ func (f *FS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 func (f *FS) OpenIn(base vfs.FS, path string, options ...vfs.OpenOption) (vfs.File, error) {
 	var data []byte
 	var err error
-	if !f.viewMember(path, func(m *member) { data, err = readMember(base, m, options) }) {
+	if !f.viewMember(path, func(p *pack, m *member) { data, err = p.readMember(base, m, options) }) {
 		return base.Open(path, options...)
 	} else if err != nil {
 		return nil, err
@@ -160,21 +110,27 @@ func (f *FS) OpenIn(base vfs.FS, path string, options ...vfs.OpenOption) (vfs.Fi
 	return vfs.NewMemFile(data), nil
 }
 
-func readMember(base vfs.FS, m *member, options []vfs.OpenOption) ([]byte, error) {
+// ReadPacked returns a copy of the part at path if it is packed. If the pack is truncated, so is the part.
+func (f *FS) ReadPacked(path string) (data []byte, isPacked bool, err error) {
+	isPacked = f.viewMember(path, func(p *pack, m *member) { data, err = m.read(p.reader) })
+	return data, isPacked, err
+}
+
+func (p *pack) readMember(base vfs.FS, m *member, options []vfs.OpenOption) ([]byte, error) {
 	if len(options) == 0 {
-		return readEntry(m.pack.reader, m.Entry)
+		return m.read(p.reader)
 	}
-	file, err := base.Open(m.pack.path, options...)
+	file, err := base.Open(p.path, options...)
 	if err != nil {
 		return nil, err
 	}
-	data, err := readEntry(file, m.Entry)
+	data, err := m.read(file)
 	return data, errors.Join(err, file.Close())
 }
 
-func readEntry(file io.ReaderAt, entry Entry) ([]byte, error) {
-	data := make([]byte, entry.SizeBytes)
-	count, err := file.ReadAt(data, entry.Offset)
+func (m *member) read(file io.ReaderAt) ([]byte, error) {
+	data := make([]byte, m.sizeBytes)
+	count, err := file.ReadAt(data, m.offset)
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}
@@ -193,9 +149,9 @@ func (i memberInfo) Size() int64 { return i.sizeBytes }
 func (f *FS) Stat(path string) (vfs.FileInfo, error) {
 	var info memberInfo
 	var err error
-	if !f.viewMember(path, func(m *member) {
-		info.sizeBytes = m.SizeBytes
-		info.FileInfo, err = f.FS.Stat(m.pack.path)
+	if !f.viewMember(path, func(p *pack, m *member) {
+		info.sizeBytes = m.sizeBytes
+		info.FileInfo, err = f.FS.Stat(p.path)
 	}) {
 		return f.FS.Stat(path)
 	} else if err != nil {
@@ -222,12 +178,21 @@ func (f *FS) Remove(path string) error {
 
 // RemovePacked removes path if it is packed, and reports whether it was. The last part of a pack takes the pack with it.
 func (f *FS) RemovePacked(path string) (isPacked bool, err error) {
-	m := f.lockMember(path)
+	return f.removeNamed(f.parsePath(path))
+}
+
+// RemovePackedFile is RemovePacked for the path of file.
+func (f *FS) RemovePackedFile(file inventory.File) (isPacked bool, err error) {
+	return f.removeNamed(memberName{state: activeMember, file: file})
+}
+
+func (f *FS) removeNamed(name memberName) (isPacked bool, err error) {
+	p, m := f.lockMember(name)
 	if m == nil {
 		return false, nil
 	}
-	defer m.pack.mutex.Unlock()
-	return true, f.removeMember(m)
+	defer p.mutex.Unlock()
+	return true, f.removeMember(p, m)
 }
 
 // Rename implements vfs.FS.
@@ -235,11 +200,11 @@ func (f *FS) Rename(oldPath, newPath string) error {
 	if err := f.Unpack(oldPath); err != nil {
 		return err
 	}
-	replaced := f.lockMember(newPath)
+	p, replaced := f.lockMember(f.parsePath(newPath))
 	if replaced == nil {
 		return f.FS.Rename(oldPath, newPath)
 	}
-	defer replaced.pack.mutex.Unlock()
+	defer p.mutex.Unlock()
 	if err := f.FS.Rename(oldPath, newPath); err != nil {
 		return err
 	}
@@ -247,7 +212,7 @@ func (f *FS) Rename(oldPath, newPath string) error {
 	if err := f.config.SyncDirectory(); err != nil {
 		return err
 	}
-	return f.removeMember(replaced)
+	return f.removeMember(p, replaced)
 }
 
 // Link implements vfs.FS, for a newPath outside the directory.
@@ -266,8 +231,13 @@ func (f *FS) List(directory string) ([]string, error) {
 	}
 	// A part that is unpacked meanwhile is in the first list of members or in that of the directory.
 	f.mutex.Lock()
-	members, absentPacks := maps.Clone(f.members), maps.Clone(f.packs)
+	absentPacks, members := maps.Clone(f.packs), make(map[*pack][]string, len(f.packs))
 	f.mutex.Unlock()
+	for _, p := range absentPacks {
+		p.mutex.RLock()
+		members[p] = p.listNames()
+		p.mutex.RUnlock()
+	}
 	storedNames, err := f.FS.List(directory)
 	if err != nil {
 		return nil, err
@@ -279,21 +249,23 @@ func (f *FS) List(directory string) ([]string, error) {
 		switch {
 		case !isPack:
 			names = append(names, text)
-			delete(members, text)
 		case absentPacks[name] == nil:
 			newPacks = append(newPacks, name)
 		default:
 			delete(absentPacks, name)
 		}
 	}
-	deletedPacks := map[*pack]bool{}
 	for _, p := range absentPacks {
-		deletedPacks[p] = f.forgetIfDeleted(p)
+		if f.forgetIfDeleted(p) {
+			delete(members, p)
+		}
 	}
-	slices.Sort(names)
-	ordinaryNames := slices.Clip(names)
+	isOrdinary := make(map[string]bool, len(names))
+	for _, name := range names {
+		isOrdinary[name] = true
+	}
 	for _, name := range newPacks {
-		loadedNames, err := f.load(name, ordinaryNames)
+		loadedNames, err := f.load(name, isOrdinary)
 		if errors.Is(err, part.ErrCorrupt) {
 			loadedNames = []string{name.format()}
 		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -301,10 +273,8 @@ func (f *FS) List(directory string) ([]string, error) {
 		}
 		names = append(names, loadedNames...)
 	}
-	for name, m := range members {
-		if !deletedPacks[m.pack] {
-			names = append(names, name)
-		}
+	for _, packedNames := range members {
+		names = append(names, slices.DeleteFunc(packedNames, func(name string) bool { return isOrdinary[name] })...)
 	}
 	return names, nil
 }
@@ -313,15 +283,14 @@ func (f *FS) forgetIfDeleted(p *pack) (isDeleted bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if _, err := f.FS.Stat(p.path); p.liveCount > 0 && errors.Is(err, fs.ErrNotExist) {
-		f.forgetMembers(p)
 		f.forgetPack(p)
 		return true
 	}
 	return false
 }
 
-// load returns the names that it adds. ordinaryNames is sorted.
-func (f *FS) load(name packName, ordinaryNames []string) (names []string, err error) {
+// load returns the names that it adds.
+func (f *FS) load(name packName, isOrdinary map[string]bool) (names []string, err error) {
 	p, isNew := f.lockNewPack(name)
 	if !isNew {
 		return nil, nil
@@ -332,23 +301,17 @@ func (f *FS) load(name packName, ordinaryNames []string) (names []string, err er
 		f.forgetPack(p)
 		return nil, err
 	}
-	f.addMembers(p, entries, func(entry Entry) string {
-		text := entry.StagedName
+	f.addMembers(p, entries, func(index int) memberState {
+		shown := memberName{state: stagedMember, staged: entries[index].Staged}
 		if name.index != 0 {
-			staged, _ := inventory.ParseStagedFileName(text)
-			text = staged.GetFile(name.index).FileName()
+			shown = memberName{state: activeMember, file: shown.staged.GetFile(name.index)}
 		}
-		if _, isHidden := slices.BinarySearch(ordinaryNames, text); isHidden {
-			return ""
+		if isOrdinary[shown.format()] {
+			return removedMember
 		}
-		return text
+		return shown.state
 	})
-	for _, m := range p.members {
-		if m.name != "" {
-			names = append(names, m.name)
-		}
-	}
-	return names, nil
+	return p.listNames(), nil
 }
 
 // readStoredContents also syncs a staged pack, whose writer can have died before it did. One that it has not finished is corrupt.
@@ -360,6 +323,9 @@ func (f *FS) readStoredContents(p *pack) (entries []Entry, err error) {
 	info, err := file.Stat()
 	if err == nil {
 		entries, err = ReadContents(file, info.Size())
+	}
+	if slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Staged.Ticket != p.name.ticket }) {
+		err = part.NewCorruptionError(p.path, "the pack has a part of another ticket than its name")
 	}
 	if err == nil && p.name.index == 0 {
 		if last := entries[len(entries)-1]; last.Offset+last.SizeBytes > info.Size() {

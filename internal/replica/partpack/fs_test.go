@@ -62,7 +62,7 @@ func (f *fixture) getName(index int) string { return f.staged[index].GetFile(log
 func (f *fixture) stage() error {
 	var entries []Entry
 	for index, staged := range f.staged {
-		entries = append(entries, Entry{StagedName: staged.FileName(), SizeBytes: int64(len(f.getContent(index)))})
+		entries = append(entries, Entry{Staged: staged, SizeBytes: int64(len(f.getContent(index)))})
 	}
 	writer, err := f.CreatePack(f.staged[0].Ticket, entries, func(path string) (vfs.File, error) { return f.Create(path, vfs.WriteCategoryUnspecified) })
 	if err != nil {
@@ -75,7 +75,7 @@ func (f *fixture) stage() error {
 func (f *fixture) activate(isTicketLogged bool, indexes ...int) (err error) {
 	for _, index := range indexes {
 		activation := inventory.Activation{Staged: f.staged[index], File: f.staged[index].GetFile(loggedIndex), IsTicketLogged: isTicketLogged}
-		err = errors.Join(err, f.Activate(activation, f.GetPath(f.staged[index].FileName()), f.getName(index)))
+		err = errors.Join(err, f.Activate(activation))
 	}
 	return err
 }
@@ -223,12 +223,12 @@ func TestUnknownVersionStopsTheReader(t *testing.T) {
 }
 
 func FuzzDecodeEntries(f *testing.F) {
-	contents := encodeContents([]Entry{{StagedName: inventory.StagedFile{Partition: "a"}.FileName(), SizeBytes: 9}})
+	contents := encodeContents([]Entry{{Staged: inventory.StagedFile{Partition: "a"}, SizeBytes: 9}})
 	f.Add(contents[prefixBytes : len(contents)-checksumBytes])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		entries, err := decodeEntries(data, 0)
 		if err == nil && slices.ContainsFunc(entries, func(entry Entry) bool {
-			return entry.SizeBytes > MaxPartBytes || strings.Contains(entry.StagedName, "/")
+			return entry.SizeBytes > MaxPartBytes || strings.Contains(entry.Staged.FileName(), "/")
 		}) {
 			t.Fatalf("%q decodes as %v", data, entries)
 		}

@@ -37,21 +37,15 @@ func (f *FS) lockNewPack(name packName) (p *pack, isNew bool) {
 	return p, true
 }
 
-// addMembers gives entries the names of getName. One counts as removed if its name is empty, or another pack has that.
-func (f *FS) addMembers(p *pack, entries []Entry, getName func(Entry) string) {
-	members := make([]member, len(entries))
-	p.members = make([]*member, len(entries))
-	for index, entry := range entries {
-		members[index], p.members[index] = member{Entry: entry, pack: p, name: getName(entry)}, &members[index]
+// addMembers shows entries in the states of getState.
+func (f *FS) addMembers(p *pack, entries []Entry, getState func(index int) memberState) {
+	if p.memberTable = newMemberTable(entries, getState); p.liveCount < len(entries) {
+		p.removedAt = time.Now()
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for _, m := range p.members {
-		if m.name == "" || f.members[m.name] != nil {
-			m.name, p.removedAt = "", time.Now()
-		} else {
-			f.members[m.name], p.liveCount = m, p.liveCount+1
-		}
+	if p.name.index == 0 {
+		f.indexPack(packKey{ticket: p.name.ticket}, p)
+	} else {
+		f.indexPack(p.name.getActiveKey(), p)
 	}
 }
 
@@ -63,16 +57,6 @@ func (f *FS) reopen(p *pack) {
 	p.reader = f.config.Cache.NewFile(p.path, 0)
 }
 
-func (f *FS) forgetMembers(p *pack) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for _, m := range p.members {
-		delete(f.members, m.name)
-		m.name = ""
-	}
-	p.liveCount = 0
-}
-
 func (f *FS) forgetPack(p *pack) {
 	f.reopen(p)
 	f.mutex.Lock()
@@ -80,12 +64,14 @@ func (f *FS) forgetPack(p *pack) {
 	if f.packs[p.name] == p {
 		delete(f.packs, p.name)
 	}
-	p.members, p.removedAt = nil, time.Time{}
+	f.unindexPackLocked(packKey{ticket: p.name.ticket}, p)
+	f.unindexPackLocked(p.name.getActiveKey(), p)
+	p.memberTable, p.removedAt = memberTable{}, time.Time{}
 }
 
 // deletePack leaves a pack that it fails to delete to Compact.
 func (f *FS) deletePack(p *pack) error {
-	f.forgetMembers(p)
+	p.memberTable = memberTable{}
 	if err := f.FS.Remove(p.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		p.removedAt = time.Now()
 		return err
@@ -94,12 +80,8 @@ func (f *FS) deletePack(p *pack) error {
 	return nil
 }
 
-func (f *FS) removeMember(m *member) error {
-	p := m.pack
-	f.mutex.Lock()
-	delete(f.members, m.name)
-	m.name = ""
-	f.mutex.Unlock()
+func (f *FS) removeMember(p *pack, m *member) error {
+	m.state = removedMember
 	if p.liveCount--; p.liveCount == 0 {
 		return f.deletePack(p)
 	}
@@ -122,7 +104,7 @@ type Writer struct {
 // The caller writes the parts of entries in their order, calls Finish, and syncs the directory.
 func (f *FS) CreatePack(ticket manifest.Ticket, entries []Entry, createFile func(path string) (vfs.File, error)) (*Writer, error) {
 	for _, entry := range entries {
-		if _, err := f.RemovePacked(f.prefix + entry.StagedName); err != nil {
+		if _, err := f.removeNamed(memberName{state: stagedMember, staged: entry.Staged}); err != nil {
 			return nil, err
 		}
 	}
@@ -155,61 +137,66 @@ func (w *Writer) Finish(transferError error) error {
 	if err != nil {
 		return errors.Join(err, w.fs.deletePack(w.pack))
 	}
-	w.fs.addMembers(w.pack, w.entries, func(entry Entry) string { return entry.StagedName })
+	w.fs.addMembers(w.pack, w.entries, func(int) memberState { return stagedMember })
 	return nil
 }
 
-// Activate renames the staged part at stagedPath to name, which is that of activation.File.
-func (f *FS) Activate(activation inventory.Activation, stagedPath, name string) error {
-	if m := f.lockMember(stagedPath); m != nil {
-		isDone, err := f.activateMember(m, activation, name)
-		if m.pack.mutex.Unlock(); isDone || err != nil {
+// Activate gives a staged part the name of activation.File.
+func (f *FS) Activate(activation inventory.Activation) error {
+	if p, m := f.lockMember(memberName{state: stagedMember, staged: activation.Staged}); m != nil {
+		isDone, err := f.activateMember(p, m, activation)
+		if p.mutex.Unlock(); isDone || err != nil {
 			return err
 		}
 	}
-	return f.Rename(stagedPath, f.prefix+name)
+	return f.Rename(f.prefix+activation.Staged.FileName(), f.prefix+activation.File.FileName())
 }
 
 // activateMember renames the pack if m is its first active part. That states the position of all, so the ticket must be logged there.
-func (f *FS) activateMember(m *member, activation inventory.Activation, name string) (isDone bool, err error) {
-	p, target := m.pack, packName{ticket: activation.Staged.Ticket, index: activation.File.Max}
+func (f *FS) activateMember(p *pack, m *member, activation inventory.Activation) (isDone bool, err error) {
+	target := packName{ticket: activation.Staged.Ticket, index: activation.File.Max}
+	if !activation.IsTicketLogged || activation.File != activation.Staged.GetFile(target.index) {
+		return false, nil
+	}
+	if p.name.index == 0 {
+		err = f.renamePack(p, target)
+	}
+	if p.name == target {
+		m.state = activeMember
+	}
+	return p.name == target, err
+}
+
+// renamePack does nothing if another pack has target.
+func (f *FS) renamePack(p *pack, target packName) error {
 	f.mutex.Lock()
-	needsRename := p.name.index == 0 && f.packs[target] == nil
-	isPossible := activation.IsTicketLogged && f.members[name] == nil && (needsRename || p.name == target)
-	if isPossible && needsRename {
+	isUsed := f.packs[target] != nil
+	if !isUsed {
 		f.packs[target] = p // List must not take the file for a new pack.
 	}
 	f.mutex.Unlock()
-	if !isPossible {
-		return false, nil
+	if isUsed {
+		return nil
 	}
-	unusedName := target
-	if needsRename {
-		path := f.prefix + target.format()
-		if err = f.FS.Rename(p.path, path); err == nil {
-			unusedName, p.name, p.path = p.name, target, path
-			f.reopen(p)
-		}
+	unusedName, path := target, f.prefix+target.format()
+	err := f.FS.Rename(p.path, path)
+	if err == nil {
+		unusedName, p.name, p.path = p.name, target, path
+		f.reopen(p)
+		f.indexPack(target.getActiveKey(), p)
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if needsRename {
-		delete(f.packs, unusedName)
-	}
-	if err == nil {
-		delete(f.members, m.name)
-		m.name, f.members[name] = name, m
-	}
-	return err == nil, err
+	delete(f.packs, unusedName)
+	return err
 }
 
 // Unpack durably replaces the pack of path, if it has one, by an ordinary file for each of its parts.
 func (f *FS) Unpack(path string) error {
-	m := f.lockMember(path)
+	p, m := f.lockMember(f.parsePath(path))
 	if m == nil {
 		return nil
 	}
-	p := m.pack
 	defer p.mutex.Unlock()
 	source, err := f.FS.Open(p.path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -220,7 +207,7 @@ func (f *FS) Unpack(path string) error {
 	members := p.listLiveMembers()
 	temporaryPaths := make([]string, len(members))
 	errs := wait.RunAll(maxParallelSyncs, len(members), func(index int) error {
-		data, err := readEntry(source, members[index].Entry)
+		data, err := members[index].read(source)
 		if err == nil {
 			temporaryPaths[index], err = f.writeTemporaryFile(data)
 		}
@@ -229,7 +216,7 @@ func (f *FS) Unpack(path string) error {
 	err = errors.Join(cmp.Or(errs...), source.Close())
 	var createdPaths []string
 	for index := 0; index < len(members) && err == nil; index++ {
-		createdPaths = append(createdPaths, f.prefix+members[index].name)
+		createdPaths = append(createdPaths, f.prefix+p.getName(members[index]).format())
 		err = f.FS.Rename(temporaryPaths[index], createdPaths[index])
 	}
 	if err == nil {
@@ -242,10 +229,6 @@ func (f *FS) Unpack(path string) error {
 		return fmt.Errorf("unpack %s: %w", p.path, err)
 	}
 	return errors.Join(f.deletePack(p), f.config.SyncDirectory())
-}
-
-func (p *pack) listLiveMembers() []*member {
-	return slices.DeleteFunc(slices.Clone(p.members), func(m *member) bool { return m.name == "" })
 }
 
 // writeTemporaryFile returns the path of a new, synced file with data.
@@ -295,12 +278,12 @@ func (f *FS) rewritePack(p *pack) error {
 	}
 	entries := make([]Entry, len(members))
 	for index, m := range members {
-		entries[index] = m.Entry
+		entries[index] = p.getEntry(m)
 	}
 	content := encodeContents(entries)
 	for index := 0; index < len(members) && err == nil; index++ {
 		var data []byte
-		data, err = readEntry(source, members[index].Entry)
+		data, err = members[index].read(source)
 		content = append(content, data[:cap(data)]...)
 	}
 	var path string
@@ -313,10 +296,7 @@ func (f *FS) rewritePack(p *pack) error {
 	if err := f.FS.Rename(path, p.path); err != nil {
 		return errors.Join(err, f.FS.Remove(path))
 	}
-	for index, m := range members {
-		m.Offset = entries[index].Offset
-	}
-	p.members, p.removedAt = members, time.Time{}
+	p.memberTable, p.removedAt = newMemberTable(entries, func(index int) memberState { return members[index].state }), time.Time{}
 	f.reopen(p)
 	return nil
 }

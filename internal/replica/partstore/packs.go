@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/diskbudget"
@@ -32,7 +33,7 @@ func (r *Receiver) ReceiveStaged(source io.Reader, files []inventory.StagedFile,
 		if sizeBytes := parts[index].SizeBytes; pack == nil || sizeBytes > partpack.MaxPartBytes {
 			err = r.Receive(source, r.Store.GetPartPath(files[index].FileName()), parts[index], reservation)
 		} else {
-			buffer = append(buffer[:0], make([]byte, sizeBytes)...)
+			buffer = column.Resize(buffer, int(sizeBytes))
 			err = receivePacked(pack, source, parts[index], buffer)
 		}
 	}
@@ -52,7 +53,7 @@ func (s *Store) createPack(files []inventory.StagedFile, parts []manifest.NewPar
 	entries, sizeBytes := make([]partpack.Entry, 0, len(files)), uint64(0)
 	for index, newPart := range parts {
 		if newPart.SizeBytes <= partpack.MaxPartBytes {
-			entries = append(entries, partpack.Entry{StagedName: files[index].FileName(), SizeBytes: int64(newPart.SizeBytes)})
+			entries = append(entries, partpack.Entry{Staged: files[index], SizeBytes: int64(newPart.SizeBytes)})
 			sizeBytes += newPart.SizeBytes
 		}
 	}

@@ -22,8 +22,11 @@ type fileReferences struct {
 	mutex      sync.Mutex
 	parts      map[inventory.File]*referencedPart
 	partitions map[string]*PartitionVersion // The latest version by partition ID, which has a reference for this map.
-	// retired has the names that wait for their deletion. The value is zero for a staged file.
-	retired       map[string]inventory.File
+	// Each retired part is in retained while it has references, and otherwise in removable, which can also have others.
+	retained  map[*referencedPart]bool
+	removable []*referencedPart
+	// retiredNames has the other files that wait for their deletion, such as staged ones.
+	retiredNames  map[string]bool
 	removalWakeup chan struct{}
 }
 
@@ -31,6 +34,7 @@ type referencedPart struct {
 	file           inventory.File
 	handle         *part.File // Nil after the file has left the parts directory.
 	referenceCount int        // One for each pin and each PartitionVersion.
+	isRetired      bool       // It waits for its deletion.
 }
 
 // CreateHandle returns a handle whose reads fail unless path has the content of file. The zero file matches any.
@@ -41,34 +45,55 @@ func (s *Store) CreateHandle(path string, file inventory.File) *part.File {
 	return handle
 }
 
-func (s *Store) openPartLocked(file inventory.File) *referencedPart {
+func (s *Store) ensurePartLocked(file inventory.File) *referencedPart {
 	entry := s.parts[file]
 	if entry == nil {
 		entry = &referencedPart{file: file}
 		s.parts[file] = entry
 	}
+	return entry
+}
+
+func (s *Store) openPartLocked(file inventory.File) *referencedPart {
+	entry := s.ensurePartLocked(file)
 	if entry.handle == nil {
 		entry.handle = s.CreateHandle(s.GetPartPath(file.FileName()), file)
 	}
 	return entry
 }
 
-func (s *Store) releasePartLocked(entry *referencedPart) {
-	entry.referenceCount--
-	if entry.referenceCount > 0 {
-		return
-	}
-	if entry.handle == nil {
+func (s *Store) forgetIfUnusedLocked(entry *referencedPart) {
+	if entry.referenceCount == 0 && entry.handle == nil && !entry.isRetired {
 		delete(s.parts, entry.file)
 	}
-	if len(s.retired) > 0 {
+}
+
+func (s *Store) releasePartLocked(entry *referencedPart) {
+	if entry.referenceCount--; entry.referenceCount == 0 && entry.isRetired {
+		s.scheduleRemovalLocked(entry)
+	}
+	s.forgetIfUnusedLocked(entry)
+}
+
+// scheduleRemovalLocked takes a retired part.
+func (s *Store) scheduleRemovalLocked(entry *referencedPart) {
+	if entry.referenceCount > 0 {
+		s.retained[entry] = true
+		return
+	}
+	delete(s.retained, entry)
+	if s.removable = append(s.removable, entry); len(s.removable) == 1 {
 		wait.Wake(s.removalWakeup)
 	}
 }
 
-func (s *Store) isReferencedLocked(file inventory.File) bool {
-	entry := s.parts[file]
-	return entry != nil && entry.referenceCount > 0
+// cancelRemovalLocked takes a part that is in use again or deleted, or nil.
+func (s *Store) cancelRemovalLocked(entry *referencedPart) {
+	if entry != nil && entry.isRetired {
+		entry.isRetired = false
+		delete(s.retained, entry)
+		s.forgetIfUnusedLocked(entry)
+	}
 }
 
 // GetHandle takes no reference, so the file can be deleted at any time.
@@ -90,19 +115,14 @@ func (s *Store) IsCurrentHandle(file inventory.File, handle *part.File) bool {
 func (s *Store) takeHandle(name string) *part.File {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.takeHandleLocked(name)
-}
-
-func (s *Store) takeHandleLocked(name string) (handle *part.File) {
 	file, isPart := inventory.ParseFileName(name)
 	entry := s.parts[file]
 	if !isPart || entry == nil {
 		return nil
 	}
-	handle, entry.handle = entry.handle, nil
-	if entry.referenceCount == 0 {
-		delete(s.parts, file)
-	}
+	handle := entry.handle
+	entry.handle = nil
+	s.forgetIfUnusedLocked(entry)
 	return handle
 }
 
@@ -172,42 +192,42 @@ func (s *Store) RetireFiles(names []string) {
 	for _, name := range names {
 		file, isPart := inventory.ParseFileName(name)
 		if !isPart {
-			file = inventory.File{}
-		} else if s.isReferencedLocked(file) {
+			s.retiredNames[name] = true
+			continue
+		}
+		entry := s.ensurePartLocked(file)
+		entry.isRetired = true
+		if s.scheduleRemovalLocked(entry); entry.referenceCount > 0 {
 			s.evictPartitionLocked(file.Partition)
 		}
-		s.retired[name] = file
 	}
 	wait.Wake(s.removalWakeup)
 }
 
 // Activate gives a staged file the name of its part.
 func (s *Store) Activate(activation inventory.Activation) error {
-	name := activation.File.FileName()
 	s.renameMutex.Lock()
 	defer s.renameMutex.Unlock()
 	s.mutex.Lock()
-	delete(s.retired, name)
+	s.cancelRemovalLocked(s.parts[activation.File])
 	s.mutex.Unlock()
-	return s.packs.Activate(activation, s.GetPartPath(activation.Staged.FileName()), name)
+	return s.packs.Activate(activation)
 }
 
-// IsRetired reports whether name waits for its deletion.
-func (s *Store) IsRetired(name string) bool {
+// IsRetired reports whether file waits for its deletion.
+func (s *Store) IsRetired(file inventory.File) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	_, isRetired := s.retired[name]
-	return isRetired
+	entry := s.parts[file]
+	return entry != nil && entry.isRetired
 }
 
 // PinRetained pins and returns the retired files that still have references.
 func (s *Store) PinRetained() (files []inventory.File) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, file := range s.retired {
-		if s.isReferencedLocked(file) {
-			files = append(files, file)
-		}
+	for entry := range s.retained {
+		files = append(files, entry.file)
 	}
 	s.pinLocked(files, nil)
 	return files
@@ -230,12 +250,21 @@ func (s *Store) RunRemovals(ctx context.Context) {
 }
 
 func (s *Store) removeRetiredFiles(ctx context.Context) {
+	s.mutex.Lock()
+	entries, names := s.removable, s.retiredNames
+	s.removable, s.retiredNames = nil, map[string]bool{}
+	s.mutex.Unlock()
+	for _, entry := range entries {
+		if ctx.Err() == nil {
+			s.removeFile(func() string { return s.moveRetiredPart(entry) })
+		}
+	}
 	stagedNames := map[manifest.Ticket][]string{}
-	for _, name := range s.listRemovable() {
+	for name := range names {
 		if staged, isStaged := inventory.ParseStagedFileName(name); isStaged {
 			stagedNames[staged.Ticket] = append(stagedNames[staged.Ticket], name)
 		} else if ctx.Err() == nil {
-			s.removeRetiredFile(name)
+			s.removeRetiredName(name)
 		}
 	}
 	for ticket, names := range stagedNames {
@@ -245,47 +274,55 @@ func (s *Store) removeRetiredFiles(ctx context.Context) {
 	}
 }
 
-func (s *Store) removeRetiredFile(name string) {
+// removeFile deletes the file at the path that move returns, unless that is empty. move frees a name by a rename, so that the
+// slow unlink does not need renameMutex.
+func (s *Store) removeFile(move func() string) {
 	s.removalMutex.Lock()
 	defer s.removalMutex.Unlock()
-	if path := s.moveRemovable(name); path != "" {
+	s.renameMutex.Lock()
+	path := move()
+	if s.renameMutex.Unlock(); path != "" {
 		s.recycleOrRemove(path)
 	}
 }
 
-func (s *Store) listRemovable() (names []string) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for name, file := range s.retired {
-		if !s.isReferencedLocked(file) {
-			names = append(names, name)
+func (s *Store) removeRetiredName(name string) {
+	s.removeFile(func() string {
+		if isPacked, err := s.packs.RemovePacked(s.GetPartPath(name)); isPacked {
+			s.LogFailure("remove a part", err)
+			return ""
 		}
-	}
-	return names
+		return s.moveToTemporaryPath(name)
+	})
 }
 
-// moveRemovable frees name by a rename, so that the slow unlink needs no mutex. It returns the new path, or "" if
-// the file is in use again or was packed.
-func (s *Store) moveRemovable(name string) (path string) {
-	s.renameMutex.Lock()
-	defer s.renameMutex.Unlock()
+func (s *Store) moveToTemporaryPath(name string) (path string) {
+	path = s.CreateTemporaryPath()
+	s.LogFailure("remove a part", s.FS.Rename(s.GetPartPath(name), path))
+	return path
+}
+
+// moveRetiredPart returns "" if the file is in use again or was packed.
+func (s *Store) moveRetiredPart(entry *referencedPart) (path string) {
 	s.mutex.Lock()
-	if file, isRetired := s.retired[name]; !isRetired || s.isReferencedLocked(file) {
+	if !entry.isRetired || entry.referenceCount > 0 {
+		if entry.isRetired {
+			s.scheduleRemovalLocked(entry)
+		}
 		s.mutex.Unlock()
 		return ""
 	}
-	handle := s.takeHandleLocked(name)
+	handle := entry.handle
+	entry.handle = nil
 	s.mutex.Unlock()
 	s.closeHandles(handle)
-	isPacked, err := s.packs.RemovePacked(s.GetPartPath(name))
-	if !isPacked {
-		path = s.CreateTemporaryPath()
-		err = s.FS.Rename(s.GetPartPath(name), path)
+	isPacked, err := s.packs.RemovePackedFile(entry.file)
+	if s.LogFailure("remove a part", err); !isPacked {
+		path = s.moveToTemporaryPath(entry.file.FileName())
 	}
-	s.LogFailure("remove a part", err)
 	s.mutex.Lock()
-	delete(s.retired, name)
-	s.mutex.Unlock()
+	defer s.mutex.Unlock()
+	s.cancelRemovalLocked(entry)
 	return path
 }
 
@@ -296,7 +333,7 @@ func (s *Store) InstallFile(temporaryPath, name string) error {
 	_, statError := s.FS.Stat(s.GetPartPath(name))
 	file, _ := inventory.ParseFileName(name)
 	s.mutex.Lock()
-	delete(s.retired, name)
+	s.cancelRemovalLocked(s.parts[file])
 	isKept := statError == nil && s.parts[file] != nil && s.parts[file].handle != nil
 	s.mutex.Unlock()
 	if isKept {

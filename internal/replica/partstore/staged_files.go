@@ -156,7 +156,7 @@ func (s *Store) removeRetiredTicket(ticket manifest.Ticket, names []string) {
 	defer s.lockTicket(ticket)()
 	removeFiles := func() (err error) {
 		for _, name := range names {
-			s.removeRetiredFile(name)
+			s.removeRetiredName(name)
 			if _, statError := s.FS.Stat(s.GetPartPath(name)); !errors.Is(statError, fs.ErrNotExist) {
 				err = fmt.Errorf("file %s remains", name)
 			}

@@ -53,7 +53,6 @@ func deleteTicketPartly(t *testing.T, markerError error) (names []string, remain
 		return nil
 	}))})
 	s.FormatVersion = func() clusterformat.Version { return clusterformat.Version3 }
-	s.retired = map[string]inventory.File{}
 	require.NoError(t, errors.Join(memory.MkdirAll(PartsDirectory, durable.DirectoryMode), memory.MkdirAll(temporaryDirectory, durable.DirectoryMode)))
 	for _, staged := range files {
 		require.NoError(t, durable.WriteFile(memory, s.GetPartPath(staged.FileName()), nil))

@@ -75,7 +75,7 @@ func New(config Config) *Store {
 		Config: config,
 		fileReferences: fileReferences{
 			parts: map[inventory.File]*referencedPart{}, partitions: map[string]*PartitionVersion{},
-			retired: map[string]inventory.File{}, removalWakeup: make(chan struct{}, 1),
+			retained: map[*referencedPart]bool{}, retiredNames: map[string]bool{}, removalWakeup: make(chan struct{}, 1),
 		},
 	}
 	s.packs = partpack.New(config.FS, partpack.Config{

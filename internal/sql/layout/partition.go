@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"slices"
-	"strings"
 	"sync"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -106,18 +105,28 @@ func (l *Layout) SplitByPartitionWithResources(block *column.Block, resources *e
 		return nil, err
 	}
 	types := l.partitionKey.Types()
+	namer := newPartitionNamer(types)
 	if !slices.ContainsFunc(keys, mayVary) {
-		return []Partition{describePartition(types, keys, 0)}, nil
+		return []Partition{namer.describe(keys, 0)}, nil
 	}
 	var partitions []Partition
-	for row, id := range hashtable.New(types).Insert(keys, block.RowCount).GetRowIDs() {
+	var rowCounts []int
+	ids := hashtable.New(types).Insert(keys, block.RowCount).GetRowIDs()
+	for row, id := range ids {
 		if int(id) == len(partitions) {
-			partitions = append(partitions, describePartition(types, keys, row))
+			partitions, rowCounts = append(partitions, namer.describe(keys, row)), append(rowCounts, 0)
 		}
-		partitions[id].Rows = append(partitions[id].Rows, uint32(row))
+		rowCounts[id]++
 	}
 	if len(partitions) == 1 {
-		partitions[0].Rows = nil
+		return partitions, nil
+	}
+	rows := make([]uint32, len(ids))
+	for id, rowCount := range rowCounts {
+		partitions[id].Rows, rows = rows[:0:rowCount], rows[rowCount:]
+	}
+	for row, id := range ids {
+		partitions[id].Rows = append(partitions[id].Rows, uint32(row))
 	}
 	return partitions, nil
 }
@@ -132,33 +141,57 @@ func mayVary(vector column.Vector) bool {
 	return !bytes.Equal(data[fixed.Width():], data[:len(data)-fixed.Width()])
 }
 
-// describePartition names one row of keys. As in ClickHouse, the ID of integers and dates is their digits,
+// partitionNamer names the values of a key. As in ClickHouse, the ID of integers and dates is their digits,
 // joined by hyphens. Any other key has a hash as its ID.
-func describePartition(types []*column.Type, keys []column.Vector, row int) Partition {
-	literal := textvalue.NewLiteralFormatter(column.TupleOf(types...))(nil, &column.Tuple{Fields: keys}, row)
-	partition := Partition{Text: string(literal)}
-	if len(types) == 1 {
-		partition.Text = string(textvalue.NewFormatter(types[0])(nil, keys[0], row))
+type partitionNamer struct {
+	types      []*column.Type
+	formatText textvalue.Formatter   // Of the only element, or of the tuple of several.
+	digits     []textvalue.Formatter // For each element that has digits.
+	buffer     []byte
+}
+
+func newPartitionNamer(types []*column.Type) *partitionNamer {
+	n := &partitionNamer{types: types, formatText: textvalue.NewFormatter(types[0])}
+	if len(types) > 1 {
+		n.formatText = textvalue.NewLiteralFormatter(column.TupleOf(types...))
 	}
-	var identity []byte
-	var digits []string
-	for index, t := range types {
+	for _, t := range types {
 		switch storage := cast.GetStorageType(t); {
 		case t.Kind == column.KindDate:
-			digits = append(digits, strings.ReplaceAll(string(textvalue.NewFormatter(t)(nil, keys[index], row)), "-", ""))
+			formatDate := textvalue.NewFormatter(t)
+			n.digits = append(n.digits, func(buffer []byte, vector column.Vector, row int) []byte {
+				return append(buffer, bytes.ReplaceAll(formatDate(nil, vector, row), []byte("-"), nil)...)
+			})
 		case storage != nil && t.Kind != column.KindDecimal && t.Kind != column.KindDateTime64:
-			digits = append(digits, string(textvalue.NewFormatter(storage)(nil, keys[index], row)))
+			n.digits = append(n.digits, textvalue.NewFormatter(storage))
 		}
+	}
+	return n
+}
+
+// describe names one row of keys.
+func (n *partitionNamer) describe(keys []column.Vector, row int) Partition {
+	value := keys[0]
+	if len(keys) > 1 {
+		value = &column.Tuple{Fields: keys}
+	}
+	n.buffer = n.formatText(n.buffer[:0], value, row)
+	partition := Partition{Text: string(n.buffer)}
+	if n.buffer = n.buffer[:0]; len(n.digits) == len(n.types) {
+		for index, formatDigits := range n.digits {
+			n.buffer = append(formatDigits(n.buffer, keys[index], row), '-')
+		}
+		if partition.ID = string(n.buffer[:len(n.buffer)-1]); len(partition.ID) <= MaximumPartitionIDLength {
+			return partition
+		}
+	}
+	n.buffer = n.buffer[:0]
+	for index, t := range n.types {
 		// The text of a time is ambiguous in a repeated hour, and its stored number is not.
-		if storage := cast.GetStorageType(t); storage != nil {
-			t = storage
-		}
-		identity = append(textvalue.NewLiteralFormatter(t)(identity, keys[index], row), ',')
+		n.buffer = append(textvalue.NewLiteralFormatter(cmp.Or(cast.GetStorageType(t), t))(n.buffer, keys[index], row), ',')
 	}
-	if partition.ID = strings.Join(digits, "-"); len(digits) < len(types) || len(partition.ID) > MaximumPartitionIDLength {
-		digest := sha256.Sum256(identity)
-		partition.ID = hex.EncodeToString(digest[:16])
-	}
+	digest := sha256.Sum256(n.buffer)
+	partition.ID = hex.EncodeToString(digest[:16])
 	return partition
 }
 
@@ -185,5 +218,5 @@ func (l *Layout) GetPartitionID(expression sql.Expression) (string, error) {
 			return "", err
 		}
 	}
-	return describePartition(types, keys, 0).ID, nil
+	return newPartitionNamer(types).describe(keys, 0).ID, nil
 }

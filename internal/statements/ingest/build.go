@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/replica/shard"
@@ -16,6 +17,9 @@ import (
 // A part of up to maxSharedBufferRows follows the previous one in its buffer, until that has sharedBufferBytes. A buffer
 // from the pool can have megabytes, and a batch of late rows has thousands of parts.
 const maxSharedBufferRows, sharedBufferBytes = 1000, 1 << 20
+
+// minInlinePartCount keeps inline parts out of the partitions of ordinary inserts, whose wide merges one such source would slow down.
+const minInlinePartCount = 16
 
 var partBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -27,7 +31,7 @@ type partSource struct {
 }
 
 // buildParts builds one part for each partition of the selected rows.
-func buildParts(requests []*commitRequest, selections []shard.Selection) ([]shard.Part, func(), error) {
+func (s *Service) buildParts(requests []*commitRequest, selections []shard.Selection) ([]shard.Part, func(), error) {
 	sources := map[string]*partSource{}
 	for _, selection := range selections {
 		request := requests[selection.Block]
@@ -55,6 +59,7 @@ func buildParts(requests []*commitRequest, selections []shard.Selection) ([]shar
 	}
 	builder := part.AcquireBuilder()
 	defer builder.Release()
+	builder.AllowsInline = len(sources) >= minInlinePartCount && s.config.FormatVersion.Get() >= clusterformat.Version4
 	for _, id := range slices.Sorted(maps.Keys(sources)) {
 		source, start := sources[id], 0
 		if last := len(buffers) - 1; last >= 0 && source.result.RowCount <= maxSharedBufferRows && len(*buffers[last]) < sharedBufferBytes {

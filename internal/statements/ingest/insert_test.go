@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,10 +13,14 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"lodestone.example/lodestone.git/internal/format"
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 func TestInsertCompletesSplitsAndSortsRows(t *testing.T) {
@@ -267,6 +272,24 @@ func TestForwardFindsRowsOfLocalAttempt(t *testing.T) {
 	} {
 		if actual := reconcileAttempts(forwarded, c.local).String(); actual != c.expected {
 			t.Errorf("local attempt %s: outcome %s, expected %s", c.local, actual, c.expected)
+		}
+	}
+}
+
+func TestPartsAreInlineOnlyAfterFinalization(t *testing.T) {
+	for version, expectedText := range map[clusterformat.Version]string{clusterformat.Version3: "4", clusterformat.Version4: "5"} {
+		service := &Service{config: Config{FormatVersion: func() clusterformat.Version { return version }}}
+		request := &commitRequest{Request: insertid.Request{Table: &schema.Table{Columns: testTable.Columns[:1]}}}
+		for id := range uint64(minInlinePartCount) {
+			block := &column.Block{RowCount: 1, Vectors: []column.Vector{column.NewFixed(id)}}
+			request.partitions = append(request.partitions, &partitionRows{id: fmt.Sprint(id), blocks: []*column.Block{block}})
+		}
+		parts, release, err := service.buildParts([]*commitRequest{request}, []shard.Selection{{}})
+		require.NoError(t, err)
+		var description strings.Builder
+		require.NoError(t, part.Describe(&description, bytes.NewReader(parts[0].Data), int64(len(parts[0].Data))))
+		if release(); strings.Fields(description.String())[2] != expectedText {
+			t.Errorf("cluster format version %d, expected part format version %s:\n%s", version, expectedText, &description)
 		}
 	}
 }

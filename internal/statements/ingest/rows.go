@@ -27,6 +27,8 @@ const (
 	sortBytesPerRow = 32
 	// vectorOverheadBytes is the memory of a buffered vector besides its values. It dominates in blocks of a few rows.
 	vectorOverheadBytes = 96
+	// The partitions with up to maxSmallPartitionRows of a batch share its vectors, through views of viewOverheadBytes.
+	maxSmallPartitionRows, viewOverheadBytes = 32, 56
 )
 
 // ErrTooManyPartitions refuses an insert with rows of more than maxPartitionCount partitions.
@@ -278,7 +280,7 @@ func (i *Insert) convertVector(vector column.Vector, field column.Field, target 
 }
 
 func (i *Insert) bufferBlock(block *column.Block, partitions []layout.Partition, batch *format.Batch) error {
-	chargedBytes := 0
+	smallBlocks, chargedBytes := i.gatherSmallPartitions(block, partitions)
 	for _, partition := range partitions {
 		index, found := slices.BinarySearchFunc(i.partitions, partition.ID, comparePartitionID)
 		if !found {
@@ -291,10 +293,14 @@ func (i *Insert) bufferBlock(block *column.Block, partitions []layout.Partition,
 			i.partitions = slices.Insert(i.partitions, index, &partitionRows{id: partition.ID, text: partition.Text})
 		}
 		rows := block
-		if partition.Rows != nil {
-			rows = block.Gather(partition.Rows)
+		if len(smallBlocks) > 0 && len(partition.Rows) <= maxSmallPartitionRows {
+			rows, smallBlocks = &smallBlocks[0], smallBlocks[1:]
+		} else {
+			if partition.Rows != nil {
+				rows = block.Gather(partition.Rows)
+			}
+			chargedBytes += i.compactAndMeasure(rows)
 		}
-		chargedBytes += i.compactAndMeasure(rows)
 		i.partitions[index].blocks = append(i.partitions[index].blocks, rows)
 	}
 	// Keeping the batch for its buffers would exceed the charge if the rows were copied, or if much of it was converted or skipped.
@@ -319,6 +325,33 @@ func (i *Insert) bufferBlock(block *column.Block, partitions []layout.Partition,
 		err = admission.updateMemory()
 	}
 	return err
+}
+
+// gatherSmallPartitions returns the rows of each of partitions that has up to maxSmallPartitionRows, as views of one copy, and their
+// charge. It returns none if there are too few partitions for that to matter, or if their dictionaries would expand too far.
+func (i *Insert) gatherSmallPartitions(block *column.Block, partitions []layout.Partition) (blocks []column.Block, sizeBytes int) {
+	if len(partitions) < minInlinePartCount {
+		return nil, 0
+	}
+	var rows []uint32
+	var ends []int
+	for _, partition := range partitions {
+		if len(partition.Rows) <= maxSmallPartitionRows {
+			rows = append(rows, partition.Rows...)
+			ends = append(ends, len(rows))
+		}
+	}
+	gathered := block.Gather(rows)
+	if column.MeasureExpanded(gathered.Vectors...) > maxChunkBytes {
+		return nil, 0
+	}
+	for index, vector := range gathered.Vectors { // A view would keep the whole of a dictionary.
+		t := i.table.Columns[index].Type
+		gathered.Vectors[index] = column.NewVector(t)
+		gathered.Vectors[index].AppendRange(vector, 0, len(rows))
+		sizeBytes += gathered.Vectors[index].SizeBytes() + len(ends)*viewOverheadBytes*countVectors(t)
+	}
+	return gathered.Split(ends), sizeBytes
 }
 
 // compactAndMeasure returns the size of rows with its dictionaries expanded, as a build or a forward can need them. It copies a

@@ -101,3 +101,12 @@ func (s source) readBlock(buffer []byte, location extent, salt uint64) ([]byte, 
 	}
 	return s.checkBlock(block, location.offset, salt)
 }
+
+// viewBlock is readBlock without a salt, for a result that is only read. It needs no copy if the source is in memory.
+func (s source) viewBlock(buffer *[]byte, location extent) (payload []byte, err error) {
+	if location.getEnd() <= int64(len(s.content)) {
+		return s.checkBlock(s.content[location.offset:location.getEnd()], location.offset, 0)
+	}
+	*buffer, err = s.readBlock(*buffer, location, 0)
+	return *buffer, err
+}

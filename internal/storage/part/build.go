@@ -52,6 +52,9 @@ func (p *SegmentPlan) AddRows(count, rowBytes int) int {
 
 // Builder builds one part after another, and describes their table only once. The table must not change until Release.
 type Builder struct {
+	// AllowsInline, which needs cluster format version 4, stores a part of few rows inline. Release clears it.
+	AllowsInline bool
+
 	table *schema.Table
 	// emptyVectors has a vector for each column of table.
 	emptyVectors []column.Vector
@@ -65,6 +68,7 @@ type Builder struct {
 	rowSizes      []int
 	vectors       VectorCache
 	insertIndexes column.Fixed[uint32]
+	locations     []rowLocation
 }
 
 var idleBuilders = bufferstack.Stack[Builder]{IdleTimeout: 5 * time.Second}
@@ -98,7 +102,7 @@ func AcquireBuilder() *Builder { return idleBuilders.Get() }
 // Release returns the builder to the pool.
 func (b *Builder) Release() {
 	b.writer.Release()
-	b.table, b.emptyVectors, b.schemas = nil, nil, [2]*encodedSchema{}
+	b.table, b.emptyVectors, b.schemas, b.AllowsInline = nil, nil, [2]*encodedSchema{}, false
 	idleBuilders.Put(b)
 }
 
@@ -135,19 +139,31 @@ func (b *Builder) Build(buffer []byte, identity Identity, compression Compressio
 		return b.vectors.concatenate(ValueRole, stored.Type, blocks, findColumnIndex(table, stored.ID), totalRows), nil
 	}
 	b.rows = b.sorter.Sort(b.rows, keys, totalRows)
-	rowBytes := b.measureRows(blocks, totalRows)
-	for rows := b.rows; len(rows) > 0; {
-		rowCount := b.planSegment(rows, rowBytes)
-		if err := writer.WriteSegment(rows[:rowCount], b.plan.Granules, load); err != nil {
+	if isInline, err := b.writeInline(blocks, identity.Inserts); err != nil {
+		return nil, err
+	} else if !isInline {
+		if err := b.writeSegments(blocks, load); err != nil {
 			return nil, err
 		}
-		rows = rows[rowCount:]
 	}
 	if _, err := writer.Finish(); err != nil {
 		return nil, err
 	}
 	b.schemas[schemaIndex] = writer.schema
 	return writer.buffer, nil
+}
+
+// writeSegments writes blocks in the order of b.rows.
+func (b *Builder) writeSegments(blocks []*column.Block, load func(schema.Column) (column.Vector, error)) error {
+	rowBytes := b.measureRows(blocks, len(b.rows))
+	for rows := b.rows; len(rows) > 0; {
+		rowCount := b.planSegment(rows, rowBytes)
+		if err := b.writer.WriteSegment(rows[:rowCount], b.plan.Granules, load); err != nil {
+			return err
+		}
+		rows = rows[rowCount:]
+	}
+	return nil
 }
 
 func findColumnIndex(table *schema.Table, id schema.ColumnID) int {

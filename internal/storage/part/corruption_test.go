@@ -52,6 +52,10 @@ func checkDamaged(t *testing.T, description string, table *schema.Table, expecte
 
 func TestEveryDamagedByteIsDetected(t *testing.T) {
 	table, expected, data := buildSmallPart(t)
+	checkEveryDamagedByte(t, table, expected, data)
+}
+
+func checkEveryDamagedByte(t *testing.T, table *schema.Table, expected *column.Block, data []byte) {
 	for offset := range data {
 		for _, mask := range []byte{1 << (offset % 8), 0xff} {
 			damaged := slices.Clone(data)
@@ -115,7 +119,7 @@ func TestUnknownFormatIsNotCorruption(t *testing.T) {
 	footerStart := findBlockStart(data, len(data)-12, 0)
 	footer := data[footerStart : len(data)-20]
 	for name, payload := range map[string][]byte{
-		"version":     slices.Concat([]byte{footer[0] + 1}, footer[1:]),
+		"version":     slices.Concat([]byte{inlineVersion + 1}, footer[1:]),
 		"field":       slices.Concat(footer, []byte{1}),
 		"column type": bytes.Replace(footer, []byte("String"), []byte("Tensor"), 1),
 	} {
@@ -138,24 +142,26 @@ func FuzzMetadata(f *testing.F) {
 		data := slices.Clone(original[:footerStart])
 		copy(data[indexStart:], index)
 		writeChecksum(data, indexStart, footerStart, digest)
-		data = appendFooter(data, footer)
-
-		file, reader := parttest.NewStore(part.CacheOptions{}).Write(t, data, 0), part.NewReader(table, nil)
-		_, err := file.ListInserts()
-		failures := []error{err, part.Describe(io.Discard, bytes.NewReader(data), int64(len(data)))}
-		for _, definition := range table.Columns {
-			_, rangeErr := file.GetRanges(definition.ID)
-			_, readErr := parttest.ReadColumn(reader, file, definition)
-			failures = append(failures, rangeErr, readErr, parttest.VisitGranules(file, func(segment *part.Segment, _ int) error {
-				_, rangeErr := segment.GetRanges(definition.ID)
-				_, keyErr := segment.GetKeys()
-				return errors.Join(rangeErr, keyErr)
-			}))
-		}
-		for _, err := range failures {
-			if err != nil && !errors.Is(err, part.ErrCorrupt) && !errors.Is(err, part.ErrUnsupportedVersion) && !errcode.Is(err, errcode.TypeMismatch) {
-				t.Fatalf("unclassified error: %v", err)
-			}
-		}
+		checkErrorsAreClassified(t, table, appendFooter(data, footer))
 	})
+}
+
+func checkErrorsAreClassified(t *testing.T, table *schema.Table, data []byte) {
+	file, reader := parttest.NewStore(part.CacheOptions{}).Write(t, data, 0), part.NewReader(table, nil)
+	_, err := file.ListInserts()
+	failures := []error{err, part.Describe(io.Discard, bytes.NewReader(data), int64(len(data)))}
+	for _, definition := range table.Columns {
+		_, rangeErr := file.GetRanges(definition.ID)
+		_, readErr := parttest.ReadColumn(reader, file, definition)
+		failures = append(failures, rangeErr, readErr, parttest.VisitGranules(file, func(segment *part.Segment, _ int) error {
+			_, rangeErr := segment.GetRanges(definition.ID)
+			_, keyErr := segment.GetKeys()
+			return errors.Join(rangeErr, keyErr)
+		}))
+	}
+	for _, err := range failures {
+		if err != nil && !errors.Is(err, part.ErrCorrupt) && !errors.Is(err, part.ErrUnsupportedVersion) && !errcode.Is(err, errcode.TypeMismatch) {
+			t.Fatalf("unclassified error: %v", err)
+		}
+	}
 }

@@ -103,6 +103,7 @@ type footer struct {
 	schema      *storedSchema
 	segments    []segmentEntry
 	ranges      sectionList // For each column: one encoded range for each segment.
+	inline      inlineRows  // In place of ranges, if isInline.
 	// blocksChecksum chains the checksums of all blocks before the footer.
 	blocksChecksum uint64
 	streamNames    []string // Of the insert records.
@@ -132,10 +133,13 @@ func (s source) readSections(cursor *codec.Cursor, count int) sectionList {
 }
 
 func (f *footer) measureMemory() int {
-	const fixedBytes, segmentEntryBytes, stringHeaderBytes = 352, 40, 16
+	const fixedBytes, segmentEntryBytes, stringHeaderBytes = 416, 40, 16
 	nameBytes := 0
 	for _, name := range f.streamNames {
 		nameBytes += stringHeaderBytes + len(name)
+	}
+	if f.isInline() {
+		return fixedBytes + nameBytes + 4*len(f.inline.columns.Offsets) + int(f.summary.SizeBytes)
 	}
 	return fixedBytes + nameBytes + len(f.summary.Partition) + len(f.segments)*segmentEntryBytes + f.ranges.SizeBytes()
 }
@@ -143,7 +147,7 @@ func (f *footer) measureMemory() int {
 // appendFooter encodes f, which has the encoded schema schemaData and the given ranges for each column.
 func appendFooter(buffer []byte, f *footer, schemaData []byte, ranges [][]byte) []byte {
 	summary := &f.summary
-	buffer = append(codec.AppendCount(buffer, formatVersion), byte(f.compression))
+	buffer = append(binary.AppendUvarint(buffer, f.version), byte(f.compression))
 	for _, text := range [...]string{summary.TableUUID, summary.PartitionID, summary.Partition} {
 		buffer = codec.AppendPrefixed(buffer, text)
 	}
@@ -153,14 +157,10 @@ func appendFooter(buffer []byte, f *footer, schemaData []byte, ranges [][]byte) 
 	} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
-	buffer = codec.AppendCount(codec.AppendPrefixed(buffer, schemaData), len(f.segments))
-	for _, segment := range f.segments {
-		buffer = codec.AppendCount(buffer, segment.rowCount)
-		buffer = codec.AppendCount(buffer, int(segment.indexExtent.offset-segment.dataOffset))
-		buffer = codec.AppendCount(buffer, int(segment.indexExtent.sizeBytes))
-	}
-	for _, encoded := range ranges {
-		buffer = codec.AppendPrefixed(buffer, encoded)
+	if buffer = codec.AppendPrefixed(buffer, schemaData); f.isInline() {
+		buffer = appendInlineRows(buffer, &f.inline)
+	} else {
+		buffer = appendSegments(buffer, f, ranges)
 	}
 	if summary.DeletedRowCount > 0 {
 		buffer = binary.AppendUvarint(append(buffer, deletedRowsTag), summary.DeletedRowCount)
@@ -172,6 +172,32 @@ func appendFooter(buffer []byte, f *footer, schemaData []byte, ranges [][]byte) 
 		}
 	}
 	return buffer
+}
+
+func appendSegments(buffer []byte, f *footer, ranges [][]byte) []byte {
+	buffer = codec.AppendCount(buffer, len(f.segments))
+	for _, segment := range f.segments {
+		buffer = codec.AppendCount(buffer, segment.rowCount)
+		buffer = codec.AppendCount(buffer, int(segment.indexExtent.offset-segment.dataOffset))
+		buffer = codec.AppendCount(buffer, int(segment.indexExtent.sizeBytes))
+	}
+	for _, encoded := range ranges {
+		buffer = codec.AppendPrefixed(buffer, encoded)
+	}
+	return buffer
+}
+
+// parseSegments is the inverse of appendSegments, without the ranges. It returns the end of the segments, which lie from position to offset.
+func (f *footer) parseSegments(cursor *codec.Cursor, position, offset int64) int64 {
+	f.segments = make([]segmentEntry, cursor.ReadCount(cursor.Len()/3))
+	for index := range f.segments {
+		segment := segmentEntry{firstRow: f.summary.RowCount, rowCount: cursor.ReadCount(MaximumSegmentRows), dataOffset: position}
+		segment.indexExtent.offset = position + int64(cursor.ReadCount(int(offset-position)))
+		segment.indexExtent.sizeBytes = int64(cursor.ReadCount(int(offset - segment.indexExtent.offset)))
+		f.segments[index], position = segment, segment.indexExtent.getEnd()
+		f.summary.RowCount += uint64(segment.rowCount)
+	}
+	return position
 }
 
 // parseFooter parses the payload of the footer block that starts at offset.
@@ -189,18 +215,15 @@ func (s source) parseFooter(cursor *codec.Cursor, offset int64, version uint64) 
 		return nil, err
 	}
 	position := int64(len(magic)) + f.measureInserts(int64(f.summary.InsertCount))
-	f.segments = make([]segmentEntry, cursor.ReadCount(cursor.Len()/3))
-	for index := range f.segments {
-		segment := segmentEntry{firstRow: f.summary.RowCount, rowCount: cursor.ReadCount(MaximumSegmentRows), dataOffset: position}
-		segment.indexExtent.offset = position + int64(cursor.ReadCount(int(offset-position)))
-		segment.indexExtent.sizeBytes = int64(cursor.ReadCount(int(offset - segment.indexExtent.offset)))
-		f.segments[index], position = segment, segment.indexExtent.getEnd()
-		f.summary.RowCount += uint64(segment.rowCount)
+	if f.isInline() {
+		f.parseInlineRows(cursor, position)
+	} else {
+		position = f.parseSegments(cursor, position, offset)
+		f.ranges = s.readSections(cursor, len(f.schema.columns))
 	}
 	if position != offset {
 		cursor.Fail("blocks end at offset %d, expected %d", position, offset)
 	}
-	f.ranges = s.readSections(cursor, len(f.schema.columns))
 	if next := *cursor; next.Len() > 0 && next.ReadUint8() == deletedRowsTag {
 		f.summary.DeletedRowCount = next.ReadUvarint()
 		f.summary.RowCount, *cursor = f.summary.RowCount+f.summary.DeletedRowCount, next
@@ -248,8 +271,8 @@ func (s source) readFooter(sizeBytes int64) (*footer, error) {
 	}
 	cursor := codec.NewCursor(payload)
 	version := cursor.ReadUvarint()
-	if version == 0 || version > formatVersion {
-		return nil, errcode.New(errcode.NotImplemented, "part %s: %w %d, expected at most %d", s.path, ErrUnsupportedVersion, version, formatVersion)
+	if version == 0 || version > inlineFormatVersion {
+		return nil, errcode.New(errcode.NotImplemented, "part %s: %w %d, expected at most %d", s.path, ErrUnsupportedVersion, version, inlineFormatVersion)
 	}
 	f, err := s.parseFooter(&cursor, location.offset, version)
 	if errors.Is(err, ErrUnsupportedVersion) {

@@ -105,10 +105,10 @@ func parseInsert(record *[insertBytes]byte, streamNames []string) (Insert, bool)
 
 // scanInserts calls visit for each insert of the part with footer f, in order.
 func (s source) scanInserts(f *footer, visit func(Insert) error) error {
-	var payload []byte
+	var buffer []byte
 	for first := int64(0); first < int64(f.summary.InsertCount); first += insertsPerBlock {
-		var err error
-		if payload, err = s.readBlock(payload, f.locateInserts(first), 0); err != nil {
+		payload, err := s.viewBlock(&buffer, f.locateInserts(first))
+		if err != nil {
 			return err
 		}
 		for record := payload; len(record) > 0; record = record[f.getInsertBytes():] {

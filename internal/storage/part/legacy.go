@@ -1,7 +1,7 @@
 package part
 
-// The format versions of a part differ only in the insert record, to which each has appended fields.
-var insertBytesByVersion = [formatVersion + 1]int64{1: 52, 2: 69, 3: 77, formatVersion: insertBytes}
+// Format versions 1 to 4 of a part differ only in the insert record, to which each has appended fields.
+var insertBytesByVersion = [...]int64{1: 52, 2: 69, 3: 77, formatVersion: insertBytes, inlineFormatVersion: insertBytes}
 
 // getInsertBytes returns the stored size of one insert record.
 func (f *footer) getInsertBytes() int64 { return insertBytesByVersion[f.version] }

@@ -39,13 +39,13 @@ func TestBuildAndReadEveryType(t *testing.T) {
 			table = parttest.WithInsertColumn(table)
 			sorted := parttest.SortBlock(table, block)
 			parttest.CheckRows(t, table, file, sorted)
-			checkIndexes(t, table, file, sorted)
+			checkIndexes(t, table, file, sorted, true)
 		})
 	}
 }
 
 // checkIndexes compares the ranges, the keys and a selection of each granule with the rows.
-func checkIndexes(t *testing.T, table *schema.Table, file *part.File, sorted *column.Block) {
+func checkIndexes(t *testing.T, table *schema.Table, file *part.File, sorted *column.Block, hasCodes bool) {
 	reader, start := part.NewReader(table, nil), 0
 	require.NoError(t, parttest.VisitGranules(file, func(segment *part.Segment, granule int) error {
 		end := start + segment.GetRowCount(granule)
@@ -67,8 +67,8 @@ func checkIndexes(t *testing.T, table *schema.Table, file *part.File, sorted *co
 			require.NoError(t, err)
 			vectortest.CheckEqual(t, "selected rows of "+definition.Type.String(), selected, values.Gather(rows))
 		}
-		for index, definition := range table.Columns {
-			checkCodes(t, reader, segment, granule, definition.ID, sorted.Vectors[index].Slice(start, end))
+		for index := 0; index < len(table.Columns) && hasCodes; index++ {
+			checkCodes(t, reader, segment, granule, table.Columns[index].ID, sorted.Vectors[index].Slice(start, end))
 		}
 		start = end
 		return nil
@@ -145,7 +145,7 @@ func TestSeveralSegments(t *testing.T) {
 	file := parttest.NewStore(part.CacheOptions{}).Build(t, parttest.NewIdentity(table, 1, rowCount), block)
 	sorted := parttest.SortBlock(table, block)
 	parttest.CheckRows(t, table, file, sorted)
-	checkIndexes(t, table, file, sorted)
+	checkIndexes(t, table, file, sorted, true)
 	ranges, err := file.GetSegmentRanges(1)
 	require.NoError(t, err)
 	vectortest.CheckEqual(t, "segment maxima", ranges.Maximum, column.NewFixed[int32](-4000, 1000))
@@ -278,7 +278,7 @@ func newGoldenPart() (part.Identity, *column.Block) {
 }
 
 func readGolden(t testing.TB, path string, current []byte) []byte {
-	if *shouldUpdate && strings.Contains(path, "version4") {
+	if *shouldUpdate && strings.Contains(path, "version5") {
 		require.NoError(t, os.WriteFile(path, current, 0o600))
 	}
 	data, err := os.ReadFile(path)
@@ -318,10 +318,15 @@ func TestInsertRecordKeepsDigestSeed(t *testing.T) {
 func checkGoldenFile(t *testing.T, pathPrefix string, identity part.Identity, block *column.Block) {
 	current, err := part.Build(nil, identity, block)
 	require.NoError(t, err)
+	checkGoldenData(t, pathPrefix, current, identity, block)
+}
+
+// checkGoldenData takes what this program writes for block as current.
+func checkGoldenData(t *testing.T, pathPrefix string, current []byte, identity part.Identity, block *column.Block) {
 	data := readGolden(t, pathPrefix+".part", current)
-	file, sorted := parttest.NewStore(part.CacheOptions{}).Write(t, data, 300), parttest.SortBlock(identity.Table, block)
+	file, sorted := parttest.NewStore(part.CacheOptions{}).Write(t, data, uint64(block.RowCount)), parttest.SortBlock(identity.Table, block)
 	parttest.CheckRows(t, identity.Table, file, sorted)
-	checkIndexes(t, identity.Table, file, sorted)
+	checkIndexes(t, identity.Table, file, sorted, !isInline(data))
 	if inserts, err := file.ListInserts(); err != nil || !slices.Equal(inserts, identity.Inserts) {
 		t.Errorf("inserts %v and error %v, expected %v", inserts, err, identity.Inserts)
 	}

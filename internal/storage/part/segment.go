@@ -28,10 +28,15 @@ type Segment struct {
 	boundaries []int64
 	// sections has each column's encoded ranges, and then the encoded keys.
 	sections sectionList
+	// inline, if not nil, replaces boundaries and sections.
+	inline *inlineRows
 }
 
 // readSegment reads the index of one segment of f.
 func (s source) readSegment(f *footer, index int) (*Segment, error) {
+	if f.isInline() {
+		return s.createInlineSegment(f), nil
+	}
 	entry, columnCount := f.segments[index], len(f.schema.columns)
 	block, err := s.viewBytes(entry.indexExtent)
 	if err != nil {
@@ -83,19 +88,29 @@ func appendSegmentIndex(buffer []byte, granules []Granule, blockSizes []int, sec
 
 func (s *Segment) measureMemory() int {
 	const fixedBytes = 160
+	if s.inline != nil { // It can outlive the footer in the cache.
+		return fixedBytes + s.inline.columns.SizeBytes()
+	}
 	return fixedBytes + 16*len(s.granules) + 8*len(s.boundaries) + s.sections.SizeBytes()
 }
 
 // dictionaryGranule stands for a column's dictionary in locateBlock.
 const dictionaryGranule = -1
 
+// locateBlock returns an empty extent for an inline part.
 func (s *Segment) locateBlock(columnIndex, granule int) extent {
+	if s.inline != nil {
+		return extent{}
+	}
 	block := columnIndex*(1+len(s.granules)) + 1 + granule
 	return extent{s.boundaries[block], s.boundaries[block+1] - s.boundaries[block]}
 }
 
 // measureColumn returns the size of a column's blocks from firstGranule, which can be dictionaryGranule.
 func (s *Segment) measureColumn(columnIndex, firstGranule int) int64 {
+	if s.inline != nil {
+		return int64(len(s.inline.columns.Get(columnIndex)))
+	}
 	return s.locateBlock(columnIndex, len(s.granules)-1).getEnd() - s.locateBlock(columnIndex, firstGranule).offset
 }
 
@@ -115,6 +130,10 @@ func (s *Segment) GetRanges(id schema.ColumnID) (Ranges, error) {
 		return newUnknownRanges(len(s.granules)), nil
 	}
 	var list rangeList
+	if s.inline != nil {
+		err := s.appendInlineRange(&list, index)
+		return list.Ranges, err
+	}
 	if err := list.appendEncoded(s.sections.Get(index), s.schema.columns[index].Type, len(s.granules)); err != nil {
 		return Ranges{}, NewCorruptionError(s.path, "granule ranges of column %d: %w", id, err)
 	}
@@ -127,6 +146,9 @@ var keyDecoderPool = sync.Pool{New: func() any { return new(codec.Decoder) }}
 // is the first key of the segment, and row g+1 is the last key of granule g. So the keys of granule g lie
 // between rows g and g+1, both inclusive.
 func (s *Segment) GetKeys() ([]column.Vector, error) {
+	if s.inline != nil {
+		return s.listInlineKeys()
+	}
 	decoder := keyDecoderPool.Get().(*codec.Decoder)
 	defer keyDecoderPool.Put(decoder)
 	cursor := codec.NewCursor(s.sections.Get(len(s.schema.columns)))

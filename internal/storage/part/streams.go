@@ -53,7 +53,7 @@ func (s *Streams) Open(r *Reader, vector column.Vector, rowCount int, id schema.
 	}
 	// Strings have bounds only if the dictionary holds all of them.
 	if slices.ContainsFunc(s.ranges, func(c streamRange) bool {
-		return c.storedIndex < 0 || isString && !c.segment.hasBounds(c.storedIndex)
+		return c.storedIndex < 0 || c.segment.inline != nil || isString && !c.segment.hasBounds(c.storedIndex)
 	}) {
 		return false, nil
 	}

@@ -77,6 +77,9 @@ func (v *verifier) checkSegments(f *footer) error {
 			return err
 		}
 	}
+	if f.isInline() {
+		return nil
+	}
 	for _, entry := range f.segments[len(v.segments):] {
 		segment, err := v.readSegment(f, len(v.segments))
 		if err != nil {

@@ -135,6 +135,17 @@ func (s *Store) Build(t testing.TB, identity part.Identity, block *column.Block)
 	return s.Write(t, data, uint64(block.RowCount))
 }
 
+// BuildInline returns a part that is inline if blocks are small enough.
+func BuildInline(t testing.TB, identity part.Identity, blocks ...*column.Block) []byte {
+	t.Helper()
+	builder := part.AcquireBuilder()
+	defer builder.Release()
+	builder.AllowsInline = true
+	data, err := builder.Build(nil, identity, part.CompressionAuto, blocks...)
+	require.NoError(t, err)
+	return data
+}
+
 // VisitGranules calls visit for each granule of file until it returns an error.
 func VisitGranules(file *part.File, visit func(segment *part.Segment, granule int) error) error {
 	segmentCount, err := file.GetSegmentCount()
