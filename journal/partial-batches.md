@@ -37,7 +37,7 @@ By someone who had not written it.
 | Item | Verdict | Change |
 | --- | --- | --- |
 | `checkRecord` | **It hid the loss above.** It excused every offset of a replay, and of a history from part files. | The model tracks each consumed offset without its record. No answer may pass one, and none may remain, unless it is dropped or skipped. |
-| `isResent` | **Too wide.** It excused any batch that a fork had lost, also if `SKIP STREAM` kept its offsets from being sent, or a drop had removed the second copy. | Each record must be in another batch that no drop has removed. Otherwise salvage must have held the file. |
+| `isResent` | **Too wide.** It excused any batch that a fork had lost, also if `SKIP STREAM` kept its offsets from being sent, or a drop had removed the second copy. | Each record must be in another batch that no drop has removed. Otherwise salvage must have held the file. My first version missed a drop from before `--from-parts` (280118449). |
 | `mayLackProof` | **It hid a loss** (118151). A lost batch is detached, the producer sends it again, and a drop removes only that copy. The file, the last copy, was set aside as `superseded` without a report. | Such a file is held: as `detached`, and after a drop as `overlap`. The allowance no longer accepts `superseded`. |
 | `mayDoubleOffsets` | It excuses only offsets that `doubled_ranges` reports. | None |
 | 5c8e214c | Sound. One scenario lowers its limit from 7 s to 5 s. The other keeps its 20 rounds and adds 20. Neither removes a check. | None |

@@ -202,10 +202,11 @@ func (o *oracle) isResent(saved *share) bool {
 		isStored := key.offset < o.catalog.getSkippedOffset(key.name) && isReported
 		for _, g := range o.groups {
 			m := g.nodes[0].applied.model
-			isDropped := slices.ContainsFunc(m.removed, func(s loggedShare) bool {
+			// checkStreams allows an unrecorded offset only after a drop or SKIP STREAM.
+			isDropped := m.unrecorded[key] != nil || slices.ContainsFunc(m.removed, func(s loggedShare) bool {
 				return s.partition == saved.partition && slices.Contains(listOffsets(s.block.Stream), key) && o.isDropped(s.share)
 			})
-			isStored = isStored || m.consumers[key] != schema.OffsetRange{} && m.unrecorded[key] == nil && (!isDropped || isReported)
+			isStored = isStored || m.consumers[key] != schema.OffsetRange{} && (!isDropped || isReported)
 		}
 		if getRecordPartition(key.offset) == saved.partition && !isStored {
 			return false

@@ -34,7 +34,9 @@ func TestStreamSchedules(t *testing.T) {
 
 // These seeds have shown a violation, which the journal describes.
 func TestRegressionStreamSchedules(t *testing.T) {
-	for seed, profileName := range map[uint64]string{112793: "moves and repeated forks", 117722: "all faults", 118151: "moves and lost DDL", 280110602: "moves and repeated forks"} {
+	for seed, profileName := range map[uint64]string{
+		112793: "moves and repeated forks", 117722: "all faults", 118151: "moves and lost DDL", 280110602: "moves and repeated forks", 280118449: "lost journals",
+	} {
 		faults := streamProfiles[slices.IndexFunc(streamProfiles, func(p profile) bool { return p.name == profileName })]
 		faults.hasStreams = true
 		if failure := newWorld(seed, faults).run(); failure != "" {
