@@ -38,13 +38,21 @@ func (e *Engine) executeWithArchives(ctx context.Context, statement sql.Statemen
 		}
 		var archiveError error
 		if wrapped.CheckedSeals[source.UUID], archiveError = e.sealArchivedPartitions(ctx, needed); archiveError == nil && wrapped.CheckedSeals[source.UUID] == 0 {
-			archiveError = e.archiveViews(ctx, source.UUID, needed.SealedPartitionIDs)
-			if archiveError == nil && source.HasInsertQueue() {
+			sealedIDs := needed.SealedPartitionIDs
+			if attemptCounts[source.UUID] == 1 { // The first archive can be large, so inserts continue during it.
+				sealedIDs = nil
+			}
+			archiveError = e.archiveViews(ctx, source.UUID, sealedIDs)
+			if archiveError == nil && sealedIDs != nil && source.HasInsertQueue() {
 				wrapped.CheckedSeals[source.UUID], archiveError = e.checkSeal(ctx, source.UUID)
 			}
 		}
 		if archiveError != nil {
 			e.releaseSeal(ctx, needed)
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				return errcode.New(errcode.TableIsReadOnly, "the statement was not executed: %v, which needs every replica, and has not finished in time; "+
+					"an archive that has begun continues, so repeat the statement later: %v", err, archiveError)
+			}
 			if errcode.Get(archiveError).HTTPStatus() == http.StatusBadRequest {
 				return fmt.Errorf("the statement was not executed: %s: %w", needed.Error(), archiveError)
 			}
@@ -64,7 +72,7 @@ func (e *Engine) sealArchivedPartitions(ctx context.Context, needed *ddl.Archive
 	if hasInserts, err := e.hasUnarchivedInserts(ctx, source, partitionIDs); err != nil || hasInserts {
 		return 0, err
 	}
-	err := e.config.Catalog.Execute(ctx, &ddl.ArchiveStep{SourceUUID: source.UUID, Action: ddl.AddSeal, SealedPartitionIDs: partitionIDs}, "")
+	err := e.executeArchiveStep(ctx, ddl.ArchiveStep{SourceUUID: source.UUID, Action: ddl.AddSeal, SealedPartitionIDs: partitionIDs})
 	if err != nil {
 		return 0, err
 	}
@@ -126,7 +134,7 @@ func (e *Engine) archiveViews(ctx context.Context, sourceUUID string, sealedIDs 
 	if err := e.config.Host.DrainQueues(ctx, source); err != nil {
 		return err
 	}
-	if err := e.config.Catalog.Execute(ctx, &ddl.ArchiveStep{SourceUUID: sourceUUID, Action: ddl.BeginArchive, SealedPartitionIDs: sealedIDs}, ""); err != nil {
+	if err := e.executeArchiveStep(ctx, ddl.ArchiveStep{SourceUUID: sourceUUID, Action: ddl.BeginArchive, SealedPartitionIDs: sealedIDs}); err != nil {
 		return err
 	}
 	return e.finishArchive(ctx, sourceUUID)
@@ -158,11 +166,21 @@ func (e *Engine) finishArchive(ctx context.Context, sourceUUID string) error {
 			return err
 		}
 	}
-	return e.config.Catalog.Execute(ctx, &ddl.ArchiveStep{SourceUUID: sourceUUID, Action: ddl.FinishArchive, Version: version}, "")
+	return e.executeArchiveStep(ctx, ddl.ArchiveStep{SourceUUID: sourceUUID, Action: ddl.FinishArchive, Version: version})
+}
+
+// executeArchiveStep hides the advice of an unknown outcome from the client, whose own statement has not run. Every step can be repeated.
+func (e *Engine) executeArchiveStep(ctx context.Context, step ddl.ArchiveStep) error {
+	err := e.config.Catalog.Execute(ctx, &step, "")
+	if !errcode.Is(err, errcode.Unfinished) {
+		return err
+	}
+	e.config.Logger.Warn("a step of an archive is unfinished", "table_uuid", step.SourceUUID, "action", step.Action, "error", err)
+	return errcode.New(errcode.TableIsReadOnly, "the catalog or a shard has not confirmed the step %q of the archive; see the log of %s", step.Action, e.node.Name)
 }
 
 func (e *Engine) removeSeal(ctx context.Context, source *schema.Table) error {
-	return e.config.Catalog.Execute(ctx, &ddl.ArchiveStep{SourceUUID: source.UUID, Action: ddl.RemoveSeal, Version: source.Seal.Version}, "")
+	return e.executeArchiveStep(ctx, ddl.ArchiveStep{SourceUUID: source.UUID, Action: ddl.RemoveSeal, Version: source.Seal.Version})
 }
 
 // maintainReplicas sends request to nodes. It repeats a retryable failure a few times, which covers an election.
