@@ -288,7 +288,7 @@ func (c *checker) checkAbsentFragment(read *Read, sent Fragment, hasOtherFragmen
 	}
 	for _, attempt := range c.attempts[sent.Batch] {
 		// The refusal of an ambiguous repeat confirms the rows like a success, but writes no dropped or voided partition again.
-		isConfirmed := attempt.Outcome == Succeeded && !canBeDropped(attempt.Start) ||
+		isConfirmed := attempt.Outcome == Succeeded && !canBeDropped(attempt.Start) && !c.isQueuedConflict(attempt) ||
 			attempt.isAmbiguousRepeat() && !canBeDropped(firstStart) && !c.canBePartial(read, sent)
 		if isConfirmed && attempt.End < read.Start && !c.canLackSaved(read, attempt, sent) && !c.canBeUndelivered(read, attempt) {
 			c.reportBatch(SavedIsPresent, sent.Batch, "partition %d is absent; %s", sent.Partition, describeRead(read))

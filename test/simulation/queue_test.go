@@ -138,7 +138,9 @@ func (n *node) startDelivery(p *process) {
 			return
 		}
 		r.home = n.groups[pick(n.random, homes...)-1]
-		r.plan = insertqueue.PlanDelivery(p.machine.Manifest(), r.home.shard, readableIndex)
+		if plans := insertqueue.PlanDeliveries(p.machine.Manifest(), r.home.shard, readableIndex, 1); plans != nil {
+			r.plan = plans[0]
+		}
 		var files []*replay.File
 		for _, queued := range r.plan.Parts {
 			contents, isWhole := n.readFiles(p.machine.Inventory().ListServedIn(queued))

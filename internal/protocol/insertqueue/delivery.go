@@ -13,6 +13,13 @@ const (
 	maxDeliveryParts = 500
 )
 
+// GetDeliveryConcurrency returns how many deliveries a shard runs at once for one home. A merge uses one core, so a home with few
+// queueing shards would catch up slowly with one from each.
+func GetDeliveryConcurrency(shardCount int) int {
+	const targetCount = 4
+	return max(targetCount/max(shardCount-1, 1), 1)
+}
+
 // Plan is the oldest inserts that a shard has queued for one home.
 type Plan struct {
 	// Parts holds all visible parts of some entries, so each insert is delivered whole.
@@ -23,11 +30,11 @@ type Plan struct {
 	Version  uint64
 }
 
-// PlanDelivery returns the next delivery to home by a replica that has the parts up to readableIndex. Its Parts can be nil.
-func PlanDelivery(state *manifest.Manifest, home int, readableIndex uint64) Plan {
-	plan := Plan{Position: state.Head.Position, Version: state.Version}
+// PlanDeliveries returns the next deliveries to home, at most maxCount, by a replica that has the parts up to readableIndex.
+// They can run in any order.
+func PlanDeliveries(state *manifest.Manifest, home int, readableIndex uint64, maxCount int) (plans []Plan) {
 	if state.IsUncertain { // An operator can still omit its rows.
-		return plan
+		return nil
 	}
 	type queuedPart struct {
 		manifest.Range
@@ -39,22 +46,29 @@ func PlanDelivery(state *manifest.Manifest, home int, readableIndex uint64) Plan
 			continue
 		}
 		attached := partition.GetAttachedParts()
-		for _, part := range attached[:min(len(attached), maxDeliveryParts)] {
+		if limit := maxCount * maxDeliveryParts; len(attached) > limit {
+			attached = attached[:limit]
+			readableIndex = min(readableIndex, attached[limit-1].Max) // A later entry would lack its part in this partition.
+		}
+		for _, part := range attached {
 			parts = append(parts, queuedPart{manifest.Range{Partition: id, Min: part.Min, Max: part.Max}, part.SizeBytes})
 		}
 	}
 	slices.SortFunc(parts, func(a, b queuedPart) int {
 		return cmp.Or(cmp.Compare(a.Max, b.Max), cmp.Compare(a.Partition, b.Partition))
 	})
-	var sizeBytes uint64
-	for index, part := range parts {
-		isFull := sizeBytes >= maxDeliveryBytes || index >= maxDeliveryParts
-		if part.Max > readableIndex || isFull && part.Max != parts[index-1].Max {
-			break
+	for len(plans) < maxCount && len(parts) > 0 && parts[0].Max <= readableIndex {
+		plan, sizeBytes := Plan{Position: state.Head.Position, Version: state.Version}, uint64(0)
+		for index, part := range parts {
+			isFull := sizeBytes >= maxDeliveryBytes || index >= maxDeliveryParts
+			if part.Max > readableIndex || isFull && part.Max != parts[index-1].Max {
+				break
+			}
+			plan.Parts, sizeBytes = append(plan.Parts, part.Range), sizeBytes+part.sizeBytes
 		}
-		plan.Parts, sizeBytes = append(plan.Parts, part.Range), sizeBytes+part.sizeBytes
+		plans, parts = append(plans, plan), parts[len(plan.Parts):]
 	}
-	return plan
+	return plans
 }
 
 // CanDequeue reports whether a leader may log dequeue for a Plan with plannedAt. After a fork, its block numbers name other inserts.

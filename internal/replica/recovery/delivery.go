@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -65,7 +66,7 @@ func (d *Deliverer) GetError(home int) error { return d.lastErrors[home] }
 // deliverBacklog returns when nothing is queued for home, or the replica no longer leads.
 func (d *Deliverer) deliverBacklog(ctx context.Context, home int) {
 	for err := error(nil); ctx.Err() == nil; {
-		var run *deliveryRun
+		var runs []*deliveryRun
 		isNeeded := false
 		d.Group.RunLocked(func() {
 			if isNeeded = d.Machine.GetStatus().IsLeader && slices.Contains(insertqueue.ListHomes(d.Machine.Manifest()), home); !isNeeded {
@@ -75,16 +76,18 @@ func (d *Deliverer) deliverBacklog(ctx context.Context, home int) {
 			if err != nil && d.lastErrors[home] == nil {
 				d.Logger.Warn("queued inserts wait for their home shard", "home", home, "error", err)
 			}
-			d.lastErrors[home], run = err, d.planRun(home)
+			d.lastErrors[home], runs = err, d.planRuns(home)
 		})
 		if !isNeeded {
 			return
 		}
-		if run != nil {
-			err = run.deliver(ctx, home, err != nil)
-			d.Files.Unpin(run.files)
+		if hasFailed := err != nil; runs != nil {
+			err = cmp.Or(wait.RunAll(len(runs), len(runs), func(index int) error {
+				defer d.Files.Unpin(runs[index].files)
+				return runs[index].deliver(ctx, home, hasFailed)
+			})...)
 		}
-		if run == nil || err != nil {
+		if runs == nil || err != nil {
 			wait.Sleep(ctx, deliveryRetryDelay)
 		}
 	}
@@ -100,18 +103,21 @@ type deliveryRun struct {
 	askedShards map[int]bool
 }
 
-// planRun runs under the mutex. It returns nil if the replica can deliver nothing now.
-func (d *Deliverer) planRun(home int) *deliveryRun {
+// planRuns runs under the mutex. It returns nil if the replica can deliver nothing now.
+func (d *Deliverer) planRuns(home int) (runs []*deliveryRun) {
 	readableIndex, err := d.Machine.GetReadableIndex()
-	run := &deliveryRun{replayer: d.createReplayer(), plan: insertqueue.PlanDelivery(d.Machine.Manifest(), home, readableIndex)}
-	if err != nil || run.plan.Parts == nil || run.table == nil || run.table.Version != run.plan.Version {
+	table, _ := d.Group.GetTable()
+	if err != nil || table == nil || table.Version != d.Machine.Manifest().Version {
 		return nil
 	}
-	for _, queued := range run.plan.Parts {
-		run.files = append(run.files, d.Machine.Inventory().ListServedIn(queued)...)
+	for _, plan := range insertqueue.PlanDeliveries(d.Machine.Manifest(), home, readableIndex, insertqueue.GetDeliveryConcurrency(table.ShardCount)) {
+		run := &deliveryRun{replayer: d.createReplayer(), plan: plan}
+		for _, queued := range plan.Parts {
+			run.files = append(run.files, d.Machine.Inventory().ListServedIn(queued)...)
+		}
+		run.pinned, runs = d.Files.Pin(run.files), append(runs, run)
 	}
-	run.pinned = d.Files.Pin(run.files)
-	return run
+	return runs
 }
 
 func (r *deliveryRun) deliver(ctx context.Context, home int, hasFailed bool) error {

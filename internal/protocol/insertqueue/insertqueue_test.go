@@ -1,0 +1,147 @@
+package insertqueue
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+func TestMaskIsStable(t *testing.T) {
+	if masked := MaskID(schema.BlockID{}); string(masked[:]) != "the insert queue" || MaskID(masked) != (schema.BlockID{}) {
+		t.Fatalf("the masked zero ID is %x", masked)
+	}
+}
+
+func TestQueueShardsShareInsertsEvenly(t *testing.T) {
+	const insertCount = 16_000
+	for _, shardCount := range []int{2, 10, 333} {
+		counts := map[int]int{}
+		for number := range insertCount {
+			shards := ListQueueShards(schema.BlockID{12: byte(number), 13: byte(number >> 8)}, shardCount, shardCount)
+			if distinct := slices.Compact(slices.Sorted(slices.Values(shards))); len(distinct) != min(shardCount-1, maxQueueShardCount) || distinct[0] < 1 || slices.Max(shards) >= shardCount {
+				t.Fatalf("the last of %d shards has the queue shards %v", shardCount, shards)
+			}
+			counts[shards[0]]++
+		}
+		for shard, count := range counts {
+			if expected := insertCount / min(shardCount-1, maxQueueShardCount); count > expected+expected/100 {
+				t.Errorf("shard %d of %d is first for %d inserts, expected %d", shard, shardCount, count, expected)
+			}
+		}
+	}
+}
+
+func TestAssess(t *testing.T) {
+	leader, electing := Answer{}, Answer{Code: errcode.TableIsReadOnly, IsTransient: true}
+	alone, damaged := Answer{Code: errcode.TooFewLiveReplicas}, Answer{Code: errcode.TableIsReadOnly}
+	for expected, cases := range map[Availability][][]Answer{
+		Available:   {{leader}, {alone, leader}, {electing, electing}},
+		Unavailable: {{}, {electing}, {alone, electing}},
+		Refusing:    {{damaged}, {damaged, leader}, {alone, damaged}},
+	} {
+		for _, answers := range cases {
+			if actual := Assess(answers); actual != expected {
+				t.Errorf("Assess(%v) = %d, expected %d", answers, actual, expected)
+			}
+		}
+	}
+}
+
+// countSlowVerdicts records inserts into 20 shards, whose latencies vary by a factor of 4 around getLatency.
+func countSlowVerdicts(getLatency func(shard int, elapsed time.Duration) time.Duration) map[int]int {
+	var latencies Latencies
+	random, counts := rand.New(rand.NewPCG(1, 1)), map[int]int{}
+	for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += 10 * time.Millisecond {
+		shard, now := 1+random.IntN(20), time.Unix(0, 0).Add(elapsed)
+		latency := time.Duration(float64(getLatency(shard, elapsed)) * (0.5 + 1.5*random.Float64()))
+		if latencies.IsStalled(now, shard, latency, 1) || latencies.Record(now, shard, latency, 1) {
+			counts[shard]++
+		}
+	}
+	return counts
+}
+
+func TestOnlyRelativeSlownessCounts(t *testing.T) {
+	saturated := countSlowVerdicts(func(_ int, elapsed time.Duration) time.Duration { return 200*time.Millisecond + elapsed/10 })
+	if len(saturated) > 0 {
+		t.Errorf("shards of a uniformly saturated cluster are slow: %v", saturated)
+	}
+	for slowLatency, expectedCount := range map[time.Duration]int{30 * time.Millisecond: 0, 300 * time.Millisecond: 1, 5 * time.Second: 1} {
+		counts := countSlowVerdicts(func(shard int, _ time.Duration) time.Duration {
+			if shard == 7 {
+				return slowLatency
+			}
+			return 2 * time.Millisecond
+		})
+		if len(counts) != expectedCount || expectedCount > 0 && counts[7] == 0 {
+			t.Errorf("with a latency of %v in shard 7, the slow shards are %v", slowLatency, counts)
+		}
+	}
+}
+
+func TestLargeInsertIsNoStall(t *testing.T) {
+	var latencies Latencies
+	now := time.Unix(0, 0)
+	for range minSampleCount {
+		latencies.Record(now, 1, 10*time.Millisecond, 1)
+	}
+	if !latencies.IsStalled(now, 2, 2*minStall, latencyUnitBytes) || latencies.IsStalled(now, 2, 2*minStall, 10*latencyUnitBytes) {
+		t.Error("the size of an insert does not scale its wait")
+	}
+	if latencies.IsStalled(now.Add(sampleLifetime), 2, time.Hour, 1) {
+		t.Error("a shard is slow in comparison with expired samples")
+	}
+}
+
+// createBacklog returns a manifest in which each entry has queued a part of sizeBytes for shard 2, and each third one another part.
+func createBacklog(entryCount, sizeBytes uint64) *manifest.Manifest {
+	state := manifest.New()
+	for target, step := range map[string]uint64{"a": 1, "b": 3} {
+		partition := &manifest.Partition{ID: manifest.MakeQueuedPartition(2, target)}
+		for index := step; index <= entryCount; index += step {
+			partition.Parts = append(partition.Parts, manifest.Part{Min: index, Max: index, SizeBytes: sizeBytes})
+		}
+		state.Partitions[partition.ID] = partition
+	}
+	return state
+}
+
+func TestDeliveriesHaveWholeEntries(t *testing.T) {
+	for _, test := range []struct {
+		sizeBytes, readableIndex uint64
+		expected                 string
+	}{
+		{1, 0, "[]"},
+		{1, 400, "[375 400]"},
+		{1, 9000, "[375 750 1125]"},
+		{maxDeliveryBytes / 3, 9000, "[3 6 9]"},
+		{maxDeliveryBytes, 9000, "[1 2 3]"},
+	} {
+		var lastIndexes []uint64
+		partCount := uint64(0)
+		for _, plan := range PlanDeliveries(createBacklog(9000, test.sizeBytes), 2, test.readableIndex, 3) {
+			lastIndex := plan.Parts[len(plan.Parts)-1].Max
+			if partCount += uint64(len(plan.Parts)); partCount != lastIndex+lastIndex/3 {
+				t.Errorf("%+v: the plans up to entry %d have %d parts", test, lastIndex, partCount)
+			}
+			lastIndexes = append(lastIndexes, lastIndex)
+		}
+		if actual := fmt.Sprint(lastIndexes); actual != test.expected {
+			t.Errorf("%+v: the plans end at the entries %s", test, actual)
+		}
+	}
+}
+
+// BenchmarkPlanDeliveries has the parts of an hour of live load. The planner runs under the mutex of its group.
+func BenchmarkPlanDeliveries(b *testing.B) {
+	state := createBacklog(36_000, 250_000)
+	for b.Loop() {
+		PlanDeliveries(state, 2, 36_000, 4)
+	}
+}

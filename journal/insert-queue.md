@@ -1,0 +1,45 @@
+# The insert queue
+
+## Problem
+
+A token selects one shard. A loader that sends its batches in order soon reaches a batch of a shard that is down, and stops there, so one
+shard of forty stopped the whole load. A slow shard set the pace of all in the same way. [The page](../docs/insert-queue.md) has the behaviour.
+
+## Where a queued insert is kept
+
+| Option | For | Against |
+| --- | --- | --- |
+| A spool on the receiving node | Simple | One disk has an acknowledged row, and no query can know of it. |
+| An internal table with groups of its own | Separate from the table's code | Twice the groups, so twice the registry transactions of a restore. Each drop must be ordered against a second log. |
+| **Hidden partitions of the same table in another shard** | No group, key or transaction is added. Restore, salvage, drops and deletes cover it, because it is an ordinary insert. | Each reader of partitions must skip them. |
+
+Only the home deduplicates. So the attempts of a token need not meet in one queue, and no decision about a bypass needs agreement between nodes.
+
+## How a query knows that it is complete
+
+A query reads its shards at different moments. It can read the home before a delivery, and the queueing shard after the removal.
+
+| Option | Verdict |
+| --- | --- |
+| Ask all shards for their queues first | A round trip for each query of a healthy cluster |
+| A cached count, or a time of the last delivery | Wrong after a fork, or with clocks that differ |
+| **Each shard reports its queue, and a position of each home that includes its deliveries** | One position for each home that it has ever served, so 16 at most while the table keeps its shards |
+| Read the queued rows in place | Not built. Each queued token would have to be looked up in its home at the query's snapshot. |
+
+Without the last option, a query waits for the backlog of a slow shard, and gets code 369 after 10 s.
+
+## When a shard is slow
+
+A fixed timeout would queue everything in a saturated cluster, and double the bytes that it writes. So slowness is relative to the
+median of the other shards, and at most a quarter of them are bypassed for it. A node that hears from no shard blames none.
+A bypass lasts until the deliveries have caught up, because direct inserts would otherwise compete with them, and find the shard slow again.
+
+## What the simulator and the tests found
+
+- An attempt that the node had abandoned could reserve again after a `DROP PARTITION`, and return the dropped rows. It now ends with its ticket.
+- A shard that waits for a replica with unique rows answers as one with a damaged registry does, and is not bypassed.
+
+## What is weaker than without a queue
+
+- A conflict of a token is found after the acknowledgement. Of two queued inserts with one token, the later can be delivered first.
+- `read_scope = 'replica'` does not wait for the queue. That would cost each such read up to 16 requests.
