@@ -33,6 +33,9 @@ func TestCheckJudgesQueuedInserts(t *testing.T) {
 	requireViolations(t, []violationCase{
 		{"absent from the table", SavedIsPresent, func(e *example) { e.addQueuedInsert(); e.addRead(); e.addRead(0, 1) }},
 		{"lost conflict", ConflictIsKept, func(e *example) { e.addQueuedConflict() }},
-		{"rejected without a conflict", ConflictIsKept, func(e *example) { e.addQueuedConflict(1, 0); e.RejectedReads[0].Fragments = e.RejectedReads[0].Fragments[:2] }},
+		{"rejected without a conflict", ConflictIsKept, func(e *example) {
+			e.addQueuedConflict(1, 0)
+			e.RejectedReads[0].Fragments = e.RejectedReads[0].Fragments[:2]
+		}},
 	})
 }

@@ -249,6 +249,7 @@ func (s *shardLoad) drainBacklog(ctx context.Context) error {
 		return nil
 	})
 	s.result.DrainSeconds, s.result.LongestStallSeconds = time.Since(s.clockStart).Seconds(), s.writer.resetLongestGap().Seconds()
+	s.result.LongestWaitSeconds = s.writer.getLongestWait().Seconds()
 	s.result.RepeatedInserts, s.result.UnmarkedRepeats = repeatCount.Load(), int64(len(unmarkedLatencies))
 	if s.result.UnmarkedRepeats > 0 {
 		s.result.MinUnmarkedSeconds = slices.Min(unmarkedLatencies).Seconds()

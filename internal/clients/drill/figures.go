@@ -26,6 +26,7 @@ type Figures struct {
 	DrainQueryP99Milliseconds         float64 `json:"query_p99_drain_ms"`
 	DrainCampaignQueryP99Milliseconds float64 `json:"campaign_query_p99_drain_ms,omitempty"`
 	LongestStallSeconds               float64 `json:"longest_insert_stall_seconds"`
+	LongestWaitSeconds                float64 `json:"longest_batch_wait_seconds"`
 	PeakNodeMemoryBytes               int64   `json:"peak_node_memory_bytes"`
 	FaultRates
 	StallFigures
@@ -52,6 +53,7 @@ func computeFigures(report *Report) Figures {
 		figures.RegistryTransactionsPerShard = max(figures.RegistryTransactionsPerShard, shard.RegistryTransactions)
 		figures.RegistryBytesPerShard = max(figures.RegistryBytesPerShard, shard.RegistryBytes)
 		figures.LongestStallSeconds = max(figures.LongestStallSeconds, shard.LongestStallSeconds)
+		figures.LongestWaitSeconds = max(figures.LongestWaitSeconds, shard.LongestWaitSeconds)
 		figures.PeakNodeMemoryBytes = max(figures.PeakNodeMemoryBytes, shard.PeakMemoryBytes)
 		figures.FetchedBytes += shard.FetchedBytes
 		figures.LackedBytes += shard.LackedBytes

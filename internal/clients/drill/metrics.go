@@ -114,7 +114,7 @@ func (m *meter) sample(ctx context.Context) {
 	current, err := ReadMetrics(ctx, m.endpoint)
 	if err != nil {
 		if m.node != nil {
-			m.node.recordError(err)
+			m.node.recordHealthCheck(err)
 		}
 		return
 	}

@@ -104,6 +104,7 @@ type ShardResult struct {
 	DrainSeconds        float64 `json:"drain_seconds"`   // Until the backlog was acknowledged.
 	CurrentSeconds      float64 `json:"current_seconds"`
 	LongestStallSeconds float64 `json:"longest_stall_seconds"` // Between two acknowledgements in the drain.
+	LongestWaitSeconds  float64 `json:"longest_wait_seconds"`  // For one batch, until the end of the drain.
 	// RegistryTransactions and RegistryBytes cover RestoreSeconds, without the log appends of inserts and merges.
 	RegistryTransactions int64   `json:"registry_transactions"`
 	RegistryBytes        int64   `json:"registry_bytes"`

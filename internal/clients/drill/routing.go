@@ -73,7 +73,7 @@ func (s *Shard) checkHealth(ctx context.Context, _ int, _ time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, sampleInterval)
 	defer cancel()
 	return runForEach(ctx, s.Nodes, func(ctx context.Context, node *Node) error {
-		node.recordError(node.Client.Ping(ctx))
+		node.recordHealthCheck(node.Client.Ping(ctx))
 		return nil
 	})
 }

@@ -25,7 +25,7 @@ type Node struct {
 	Name   string
 	Client *client.Client
 
-	avoidUntil atomic.Int64 // Unix nanoseconds.
+	avoidUntil, checkFailedAt atomic.Int64 // Unix nanoseconds.
 }
 
 // Shard is the three replicas of one shard.
@@ -37,6 +37,13 @@ type Shard struct {
 func (n *Node) recordError(err error) {
 	if errcode.Is(err, errcode.NetworkError) || errors.Is(err, context.DeadlineExceeded) {
 		n.avoidUntil.Store(time.Now().Add(avoidDuration).UnixNano())
+	}
+}
+
+// recordHealthCheck takes the error of a ping or of a read of the metrics.
+func (n *Node) recordHealthCheck(err error) {
+	if n.recordError(err); err != nil {
+		n.checkFailedAt.Store(time.Now().UnixNano())
 	}
 }
 

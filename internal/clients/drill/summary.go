@@ -105,6 +105,7 @@ func (r *Report) listFigureRows() []figureRow {
 		{"Dashboard query p99, during the drain", f.DrainQueryP99Milliseconds, "%.0f ms", "1500 ms", "500 ms"},
 		{"One-campaign query p99, during the drain", f.DrainCampaignQueryP99Milliseconds, "%.0f ms", "1000 ms", "200 ms"},
 		{"Longest insert stall in the drain", f.LongestStallSeconds, "%.2f s", "2 s", "0.5 s"},
+		{"Longest wait for one batch", f.LongestWaitSeconds, "%.2f s", "", ""},
 		{"Longest stall of a shard, by probes", f.LongestShardStallSeconds, "%.2f s", "2 s", "0.5 s"},
 		{"The same in a fault", f.FaultStallSeconds, "%.2f s", "2 s", "0.5 s"},
 		{"The same after a fault", f.ReturnStallSeconds, "%.2f s", "2 s", "0.5 s"},

@@ -31,6 +31,8 @@ type writer struct {
 	lastSaveTime time.Time
 	longestGap   time.Duration
 	savedRows    int64
+	// longestWait is that of one batch without insert_shard_id, less its attempts at nodes that have failed a health check meanwhile.
+	longestWait time.Duration
 }
 
 func newWriter(shard *Shard, balancer *balancer, table string, run uint64, reporter *reporter) *writer {
@@ -151,6 +153,7 @@ func (w *writer) send(ctx context.Context, batch workload.Batch, body []byte, in
 		InitialDelay: 10 * time.Millisecond, MaxDelay: 200 * time.Millisecond,
 		AttemptTimeout: options.AttemptTimeout, Timeout: options.Timeout,
 	}
+	startTime, excludedTime := time.Now(), time.Duration(0)
 	err := client.Retry(ctx, policy, func(ctx context.Context, attemptIndex int) error {
 		var node *Node
 		switch {
@@ -162,7 +165,11 @@ func (w *writer) send(ctx context.Context, batch workload.Batch, body []byte, in
 			node = w.balancer.acquireNode()
 			defer w.balancer.releaseNode(node)
 		}
+		attemptStart := time.Now()
 		result, err := node.Client.Execute(ctx, request)
+		if node.checkFailedAt.Load() > attemptStart.UnixNano() {
+			excludedTime += time.Since(attemptStart)
+		}
 		if err != nil {
 			hasFailed = true
 			node.recordError(err)
@@ -172,6 +179,11 @@ func (w *writer) send(ctx context.Context, batch workload.Batch, body []byte, in
 	})
 	if err != nil {
 		return fmt.Errorf("insert batch %#x of shard %d's share into %s: %w", batch.Number, w.shard.Number, w.table, err)
+	}
+	if insertion.allowsAnyShard {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.longestWait = max(w.longestWait, time.Since(startTime)-excludedTime)
 	}
 	return nil
 }
@@ -284,6 +296,12 @@ func (w *writer) resetLongestGap() (longestGap time.Duration) {
 	defer w.mutex.Unlock()
 	longestGap, w.longestGap, w.lastSaveTime = w.longestGap, 0, time.Now()
 	return longestGap
+}
+
+func (w *writer) getLongestWait() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.longestWait
 }
 
 // appendBatches adds the writer's history to record.
