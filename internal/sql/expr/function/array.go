@@ -64,9 +64,24 @@ func (b *Builder) convertAll(nodes []*Node, t *column.Type) []*Node {
 
 func bindArray(b *Builder, arguments []*Node) *Node {
 	t := b.findSupertype(arguments...)
+	if len(arguments) == 1 { // As in sumMap(map(key, value)).
+		return b.apply(column.ArrayOf(t), newSingletonOperation(t), b.convertAll(arguments, t)...)
+	}
 	return b.apply(column.ArrayOf(t), newJoinOperation(t, func(operand column.Vector, row int) (column.Vector, int, int) {
 		return operand, row, row + 1
 	}), b.convertAll(arguments, t)...)
+}
+
+func newSingletonOperation(element *column.Type) graph.Operation {
+	return graph.Operation{NewKernel: func() graph.Kernel {
+		result := column.NewVector(column.ArrayOf(element)).(*column.Array)
+		return func(operands []column.Vector, rowCount int) (column.Vector, error) {
+			result.Truncate(0)
+			result.Elements.AppendRange(operands[0], 0, rowCount)
+			result.Offsets = column.FillSequence(result.Offsets, rowCount+1)
+			return result, nil
+		}
+	}}
 }
 
 func bindArrayConcat(b *Builder, arguments []*Node) *Node {

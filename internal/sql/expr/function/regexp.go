@@ -132,22 +132,11 @@ func bindRegexpReplace(limit int) binder {
 		if limit < 0 && replacement != "" && len(expression.compiled.FindAllString("\x00\x00", -1)) > 2 {
 			return b.fail(errcode.NotImplemented, "a pattern that matches the empty string everywhere is not supported")
 		}
-		operation := transformStrings(func(buffer, value []byte) []byte {
-			copied := 0
-			var bounds matchBuffer
-			for cursor := (matchCursor{}); cursor.matchCount != limit; {
-				match := expression.findNext(value, &cursor, &bounds)
-				if match == nil {
-					break
-				}
-				buffer, copied = append(buffer, value[copied:match[0]]...), match[1]
-				for index := range parts {
-					if buffer = append(buffer, parts[index].text...); parts[index].group >= 0 {
-						buffer = append(buffer, getGroup(value, match, parts[index].group)...)
-					}
-				}
+		operation := buildStrings(func(operands []column.Vector) rowAppender {
+			values, bounds := readStrings(operands[0]), new(matchBuffer)
+			return func(buffer []byte, row int) []byte {
+				return expression.appendReplaced(buffer, values.get(row), parts, limit, bounds)
 			}
-			return append(buffer, value[copied:]...)
 		})
 		return b.apply(column.String, withEstimate(operation, func(operands []column.Vector) int {
 			valueBytes, matchCount := column.MeasureExpanded(operands[0]), operands[0].Len()
@@ -157,4 +146,33 @@ func bindRegexpReplace(limit int) binder {
 			return valueBytes*len(parts) + matchCount*len(replacement)
 		}), arguments[0])
 	}
+}
+
+// appendReplaced appends value with parts in place of its first limit matches, or of all for -1.
+func (m *matcher) appendReplaced(buffer, value []byte, parts []replacementPart, limit int, bounds *matchBuffer) []byte {
+	if m.backtracker != nil && m.backtracker.isAnchored {
+		limit = 1
+	}
+	copied := 0
+	for cursor := (matchCursor{}); cursor.matchCount != limit; {
+		match := m.findNext(value, &cursor, bounds)
+		if match == nil {
+			break
+		}
+		buffer, copied = appendShort(buffer, value[copied:match[0]]), match[1]
+		for index := range parts {
+			if buffer = appendShort(buffer, parts[index].text); parts[index].group >= 0 {
+				buffer = append(buffer, getGroup(value, match, parts[index].group)...)
+			}
+		}
+	}
+	return appendShort(buffer, value[copied:])
+}
+
+// appendShort is append for a text that is often empty.
+func appendShort(buffer, text []byte) []byte {
+	if len(text) == 0 {
+		return buffer
+	}
+	return append(buffer, text...)
 }

@@ -2,7 +2,10 @@ package function
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math"
 	"regexp/syntax"
+	"slices"
 	"unicode"
 	"unicode/utf8"
 	"unsafe"
@@ -36,12 +39,17 @@ func (l *lookahead) accepts(value []byte, position int) bool {
 // instruction is a syntax.Inst with lookup tables.
 type instruction struct {
 	syntax.Inst
-	first        lookahead // For an instruction that reads a character, it is exact within ASCII.
-	hasLookahead bool
+	next *instruction // What follows a match of this one, or of its whole loop.
 	// literal holds the ASCII characters of this instruction and of those that Out now skips.
 	literal []byte
-	// loop is set for the choice of a greedy repetition of one character.
-	loop *characterLoop
+	// word is literal as a little-endian number, if it has at most 8 bytes. wordMask covers them, and is otherwise 0.
+	word, wordMask uint64
+	// loop is set for the choice of a greedy repetition of one character. It is also set for the character that begins a possessive
+	// repetition with +, which has a minimumLength of 1.
+	loop          *characterLoop
+	minimumLength int
+	first         lookahead // For an instruction that reads a character, it is exact within ASCII.
+	hasLookahead  bool
 }
 
 type characterLoop struct {
@@ -59,6 +67,7 @@ type characterLoop struct {
 type backtracker struct {
 	instructions []instruction
 	start        uint32
+	entry        *instruction // The first that a search has to run.
 	isAnchored   bool
 	prefix       []byte // Every match starts with it.
 	afterPrefix  *lookahead
@@ -97,8 +106,29 @@ func newBacktracker(tree *syntax.Regexp) *backtracker {
 			current.literal, current.Out = append(current.literal, byte(source.Rune[0])), source.Out
 		}
 	}
+	for index := range b.instructions {
+		current := &b.instructions[index]
+		if current.next = &b.instructions[current.Out]; current.loop != nil {
+			current.next = &b.instructions[current.Arg]
+		}
+	}
+	for index := range b.instructions {
+		b.instructions[index].fuseWithNext()
+	}
+	if b.entry = &b.instructions[b.start]; b.entry.Op == syntax.InstEmptyWidth && syntax.EmptyOp(b.entry.Arg) == syntax.EmptyBeginText {
+		b.entry = b.entry.next // An anchored search begins only at position 0.
+	}
 	b.prefix, b.afterPrefix = leading.literal, &b.instructions[leading.Out].first
 	return b
+}
+
+// fuseWithNext makes one step of a short literal, or of a character and the loop that repeats it.
+func (i *instruction) fuseWithNext() {
+	if length := len(i.literal); length > 0 && length <= 8 {
+		i.word, i.wordMask = binary.LittleEndian.Uint64(append(slices.Clone(i.literal), make([]byte, 8)...)), math.MaxUint64>>(64-8*length)
+	} else if loop := i.next.loop; length == 0 && loop != nil && loop.class == i && loop.isPossessive && i.next != i {
+		i.loop, i.minimumLength, i.next = loop, 1, i.next.next
+	}
 }
 
 func (b *backtracker) getSizeBytes() int {
@@ -205,6 +235,12 @@ func (l *characterLoop) findEnd(value []byte, position int) int {
 }
 
 func satisfiesAssertion(assertion syntax.EmptyOp, value []byte, position int) bool {
+	switch assertion {
+	case syntax.EmptyBeginText:
+		return position == 0
+	case syntax.EmptyEndText:
+		return position == len(value)
+	}
 	// A byte of a longer character is neither a newline nor a word character, like the character itself.
 	before, after := rune(-1), rune(-1)
 	if position > 0 {
@@ -278,27 +314,32 @@ func (b *backtracker) findCandidate(value []byte, start int) int {
 
 // matchAt returns the end of the match that starts at position, or -1, and what is left of remainingSteps.
 func (b *backtracker) matchAt(value []byte, position int, bounds []int, choices []choice, remainingSteps int) (int, int) {
-	for index := b.start; remainingSteps > 0 && len(choices) < maximumChoiceCount; remainingSteps-- {
-		current, isMatching := &b.instructions[index], true
-		index = current.Out
+	for next := b.entry; remainingSteps > 0 && len(choices) < maximumChoiceCount; remainingSteps-- {
+		current, isMatching := next, true
+		next = current.next
 		switch {
+		case current.wordMask != 0 && position+8 <= len(value):
+			isMatching = binary.LittleEndian.Uint64(value[position:])&current.wordMask == current.word
+			position += len(current.literal)
 		case current.literal != nil:
-			isMatching = current.first.accepts(value, position) && (len(current.literal) == 1 || bytes.HasPrefix(value[position:], current.literal))
+			isMatching = bytes.HasPrefix(value[position:], current.literal)
 			position += len(current.literal)
 		case current.loop != nil:
 			end := current.loop.findEnd(value, position)
-			if !current.loop.isPossessive {
+			if isMatching = end-position >= current.minimumLength; !current.loop.isPossessive {
 				choices, isMatching = append(choices, choice{current.Arg, int32(end), int32(position)}), false
 			}
-			index, position, remainingSteps = current.Arg, end, remainingSteps-(end-position)
+			position, remainingSteps = end, remainingSteps-(end-position)
 		case current.Op == syntax.InstAlt:
-			if !b.instructions[index].first.accepts(value, position) {
-				index = current.Arg
+			if !next.first.accepts(value, position) {
+				next = &b.instructions[current.Arg]
 			} else if b.instructions[current.Arg].first.accepts(value, position) {
 				choices = append(choices, choice{current.Arg, int32(position), int32(position)})
 			}
 		case current.Op == syntax.InstCapture && int(current.Arg) < len(bounds):
-			choices = append(choices, choice{current.Arg, int32(bounds[current.Arg]), restoresBound})
+			if len(choices) > 0 || !b.isAnchored { // Otherwise a failure ends the search.
+				choices = append(choices, choice{current.Arg, int32(bounds[current.Arg]), restoresBound})
+			}
 			bounds[current.Arg] = position
 		case current.readsCharacter():
 			sizeBytes := current.matchCharacter(value, position)
@@ -313,10 +354,11 @@ func (b *backtracker) matchAt(value []byte, position int, bounds []int, choices 
 		if isMatching {
 			continue
 		}
-		choices, index, position = b.backtrack(value, bounds, choices)
-		if position < 0 {
+		var index uint32
+		if choices, index, position = b.backtrack(value, bounds, choices); position < 0 {
 			return -1, remainingSteps - 1
 		}
+		next = &b.instructions[index]
 	}
 	return -1, 0
 }

@@ -126,7 +126,7 @@ func (m *matcher) newText(value []byte) io.RuneReader {
 
 // isQuick reports whether a search of sizeBytes can use the faster methods for slices.
 func (m *matcher) isQuick(sizeBytes int) bool {
-	return sizeBytes <= maximumUncheckedSteps/m.instructionCount && m.ctx.Err() == nil
+	return sizeBytes*m.instructionCount <= maximumUncheckedSteps && m.ctx.Err() == nil
 }
 
 func (m *matcher) match(value []byte) bool {

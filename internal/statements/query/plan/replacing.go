@@ -10,7 +10,8 @@ import (
 )
 
 // replacement describes the steps that keep one row of each key of a ReplacingMergeTree. That is the greatest tuple of the version,
-// the is_deleted flag and the other columns in the order of their creation, so equal versions have one winner on every replica.
+// the is_deleted flag and the other columns, so equal versions have one winner on every replica. Columns of a fixed size come first,
+// because a query reads each element before the last one that it uses.
 type replacement struct {
 	row       *sql.Function // The tuple.
 	rowName   string
@@ -32,7 +33,11 @@ func (a *analyzer) addReplacement(pipeline *Pipeline, table *schema.Table, colum
 			indexes = append(indexes, index)
 		}
 	}
-	slices.SortFunc(indexes[len(rankedIDs):], func(i, j int) int { return cmp.Compare(sources[i].ID, sources[j].ID) })
+	slices.SortFunc(indexes[len(rankedIDs):], func(i, j int) int {
+		_, isFirstFixed := column.MeasureDefault(sources[i].Type)
+		_, isSecondFixed := column.MeasureDefault(sources[j].Type)
+		return cmp.Or(cmp.Compare(column.ToByte(isSecondFixed), column.ToByte(isFirstFixed)), cmp.Compare(sources[i].ID, sources[j].ID))
+	})
 	row := sql.NewCall("tuple", column.MapSlice(indexes, func(index int) sql.Expression { return sql.NewIdentifier(sources[index].Name) })...)
 	rowNames, err := a.addColumns(pipeline, row)
 	if err != nil {
