@@ -81,3 +81,15 @@ The held-out set over 2 million rows, on four cores of a busy machine, with the 
 | `site_flows`, the second worst after | 1.28, 1.78 | 1.74, 1.61 |
 
 That set had already been run in 4651145, so it is no longer unseen.
+
+## The worst kind
+
+`first_directories` extracts a group with an anchored pattern, and spent 60% of its time there: 15 steps of the backtracker for each row, and a second search after the match.
+The builds alternated, on 2 million rows and three busy cores. CPU time over ClickHouse's:
+
+| Change | Before | After |
+| --- | --- | --- |
+| Pointers between instructions, direct tests of `^` and `$`, no record of bounds without an open choice | 2.12, 1.79 | 1.97, 1.70 |
+| Also: a literal of up to 8 bytes is one comparison, `x+` is one step, and an anchored replacement searches once and reuses its bounds | 1.95, 1.84, 1.84 | 1.33, 1.25, 1.37 |
+
+I expected the first row to suffice. The cost was the count of steps, not the cost of each. This query was profiled, so it no longer counts as held out.

@@ -1,7 +1,6 @@
 package reports
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
@@ -29,12 +28,20 @@ func TestDictionaryIsReadOnceForEachStateOfSource(t *testing.T) {
 		{"SYSTEM RELOAD DICTIONARY d", "aaaa1, 99999, -"},
 		{"INSERT INTO source SETTINGS insert_shard_id = 2 VALUES (1, 'new', 2)", "new, 99999, -"},
 		{"ALTER TABLE source DETACH PARTITION 2", "aaaa1, 99999, -"},
-		{"CREATE OR REPLACE VIEW names AS SELECT id, upper(name) AS name FROM source FINAL", "AAAA1, 99999, -"},
+		{"DELETE FROM source WHERE id IN (SELECT id FROM names WHERE dictGet(d, 'name', id) LIKE '%99999')", "aaaa1, -, -"},
+		{"CREATE OR REPLACE VIEW names AS SELECT id, upper(name) AS name FROM source FINAL", "AAAA1, -, -"},
 		{"EXCHANGE TABLES names AND other", "other, -, -"},
 	} {
 		runQuery(t, cluster.Nodes[5-index], change[0])
 		for _, node := range []*clustertest.Node{first, cluster.Nodes[4]} {
-			runScript(t, node, fmt.Sprintf("%s => %s\n%[1]s SETTINGS max_rows_to_read = 100 => %[2]s", query, change[1]))
+			clustertest.WaitUntil(t, "a query uses the cached dictionary", func() error { // The end of a DELETE is one more change.
+				runScript(t, node, query+" => "+change[1])
+				result, err := node.Execute(t, client.Request{Query: query + " SETTINGS max_rows_to_read = 100"})
+				if actual := strings.ReplaceAll(result.Text(), "\n", ", "); err == nil && actual != change[1] {
+					t.Errorf("after %s: %q from the cache, expected %q", change[0], actual, change[1])
+				}
+				return err
+			})
 		}
 	}
 	runQuery(t, first, "EXCHANGE TABLES names AND other")

@@ -97,6 +97,9 @@ func TestRefusals(t *testing.T) {
 		SELECT dictGet('t', 'name', 1) => error: dictionary default.t does not exist
 		SELECT _dictionaryValue(1, 0, 0) => error: unsupported argument types
 		CREATE MATERIALIZED VIEW m TO t AS SELECT id, dictGet('d', 'name', id) AS name FROM s => error: a dictionary in a materialized view
+		DELETE FROM s WHERE dictHas(d, id) => error: dict
+		DELETE FROM t WHERE name = '' => error: ORDER BY
+		DELETE FROM s WHERE id = 1 SETTINGS session_timezone = 'Asia/Tokyo' => error: reads its values in UTC
 		CREATE MATERIALIZED VIEW m TO t AS SELECT * FROM s
 		RENAME TABLE s TO z => error: the materialized view default.m uses it
 		CREATE OR REPLACE TABLE t ORDER BY n AS SELECT 1 AS n => error: the materialized view default.m uses it

@@ -85,3 +85,38 @@ SELECT campaign_id FROM billing.spend WHERE day = '2027-03-01' EXCEPT SELECT cam
 -- expected:
 --   9
 DROP DATABASE billing;
+
+-- section: transformation_tools
+-- The kinds of statement that dbt's view, table and incremental models need, and Metabase's report time zone.
+DROP DATABASE IF EXISTS models;
+CREATE DATABASE models;
+CREATE TABLE models.spend ENGINE = MergeTree ORDER BY campaign_id AS SELECT number % 2 AS campaign_id, number AS cost FROM numbers(10);
+CREATE OR REPLACE VIEW models.totals AS SELECT campaign_id, sum(cost) AS total FROM models.spend GROUP BY campaign_id;
+DESCRIBE TABLE view(SELECT * FROM models.totals) SETTINGS describe_compact_output = 1;
+-- expected:
+--   campaign_id	UInt8
+--   total	UInt64
+CREATE TABLE models.report ENGINE = MergeTree ORDER BY campaign_id EMPTY AS SELECT * FROM models.totals;
+INSERT INTO models.report SELECT * FROM models.totals;
+INSERT INTO models.spend VALUES (1, 100);
+CREATE OR REPLACE TABLE models.changes ENGINE = MergeTree ORDER BY tuple() AS SELECT * FROM models.totals WHERE campaign_id = 1;
+DELETE FROM models.report WHERE campaign_id IN (SELECT campaign_id FROM models.changes);
+INSERT INTO models.report SELECT * FROM models.changes;
+SELECT * FROM models.report ORDER BY campaign_id;
+-- expected:
+--   0	20
+--   1	125
+SELECT name, engine, as_select != '' FROM system.tables WHERE database = 'models' ORDER BY name;
+-- expected:
+--   changes	MergeTree	0
+--   report	MergeTree	0
+--   spend	MergeTree	0
+--   totals	View	1
+SELECT column_name FROM information_schema.columns WHERE table_schema = 'models' AND table_name = 'report' ORDER BY ordinal_position;
+-- expected:
+--   campaign_id
+--   total
+SELECT toString(toDateTime(1803859200)) SETTINGS session_timezone = 'America/New_York';
+-- expected:
+--   2027-02-28 19:00:00
+DROP DATABASE models;
