@@ -288,7 +288,8 @@ func (n *node) assembleServices(budget memoryBudget) error {
 		CheckCoordinators: func(ctx context.Context) []coordinator.MemberStatus {
 			return monitor.ListMembers(ctx, cluster, etcd)
 		}})
-	relays := relay.New(relay.Config{Topology: nodes, PeerClient: n.peerClient, PeerServer: n.peerServer, Engine: statements, Ingest: inserts})
+	relays := relay.New(relay.Config{Topology: nodes, PeerClient: n.peerClient, PeerServer: n.peerServer, Engine: statements, Ingest: inserts,
+		FindFasterReplica: n.host.FindFasterReplica})
 	n.servers = map[int]clientServer{
 		n.own.HTTPPort: httpapi.New(httpapi.Config{NodeName: n.Name, Engine: statements, Ingest: inserts, Relay: relays,
 			Authenticator: n.authenticator, Admin: n.admin, Logger: n.Logger,

@@ -50,6 +50,7 @@ type group struct {
 	fetchedBytes     atomic.Uint64
 	insertedRowCount atomic.Uint64
 	hasMerges        atomic.Bool
+	isInSync         atomic.Bool
 	stageFailure     atomic.Pointer[stageFailure]
 	tableName        atomic.Pointer[string] // Nil until a schema is logged.
 	// idleDeadline is the machine's, as a time.Duration since the start of the host.
@@ -254,7 +255,7 @@ func (g *group) executeActions(actions replication.Actions) {
 // observeState starts the background work that the machine's new state calls for.
 func (g *group) observeState() {
 	status, state := g.machine.GetStatus(), g.machine.Manifest()
-	if status.IsInSync {
+	if g.isInSync.Store(status.IsInSync); status.IsInSync {
 		g.inSyncAt = time.Now()
 	}
 	g.loadTable(state)

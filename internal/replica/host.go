@@ -120,6 +120,7 @@ type Host struct {
 	registry *etcdstore.Store
 	metrics  *metrics
 	links    links
+	loads    loadMeter
 	budget   *diskbudget.Budget
 	merges   mergeScheduler
 	restores restoreLog

@@ -50,6 +50,7 @@ type linkFrame struct {
 	Messages []groupMessage `cbor:"1,keyasint,omitempty"`
 	// Processes is set in the first frame of a stream, and when it has changed.
 	Processes []processReport `cbor:"2,keyasint,omitempty"`
+	Load      load            `cbor:"3,keyasint"`
 }
 
 // links is the node's contact with the other replicas of its shard.
@@ -175,7 +176,9 @@ func (h *Host) sendFrames(ctx context.Context, replica int) error {
 	}
 	defer stream.Close()
 	for {
-		if err := stream.Send(h.links.takeFrame(replica)); err != nil {
+		frame := h.links.takeFrame(replica)
+		frame.Load = h.loads.getLoads()[h.node.Replica]
+		if err := stream.Send(frame); err != nil {
 			return err
 		}
 		if err := stream.Flush(); err != nil {
@@ -207,6 +210,7 @@ func (h *Host) handleLink(_ context.Context, request *linkRequest, stream *peer.
 		if !h.recordHeartbeat(source, frame.Processes) {
 			continue // The stream stays open, so that its sender can count once another process of the replica is gone.
 		}
+		h.loads.update(sender.Replica, func(reported *load) { *reported = frame.Load })
 		for _, received := range frame.Messages {
 			if g := h.findGroup(received.Table); g != nil && received.Message.From == sender.Replica {
 				g.enqueueEvent(func() { g.machine.Receive(received.Message) })

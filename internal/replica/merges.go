@@ -230,7 +230,8 @@ func (g *group) writeMerge(
 		reservation.Release()
 		return "", nil, err
 	}
-	worker := scheduler.Default.NewTask(class, time.Now()).NewWorker()
+	task := scheduler.Default.NewTask(class, time.Now())
+	worker := task.NewWorker()
 	options.Throttle = func(int) error { return worker.Acquire(ctx) }
 	// In a flood, merged parts would fill the page cache with columns that nobody reads. Without them, each segment
 	// reuses the pages of the previous one. journal/page-cache.md has the measurements.
@@ -247,7 +248,9 @@ func (g *group) writeMerge(
 	if mergeError == nil {
 		summary, mergeError = merge.Run(ctx, file, sources, options)
 	}
-	worker.Release()
+	if worker.Release(); mergeError == nil && !isTinyMerge(*job) {
+		g.host.recordMergeTime(job.SizeBytes, task.GetUsedTime())
+	}
 	return path, func() error {
 		defer reservation.Release()
 		err := mergeError

@@ -29,6 +29,7 @@ func (h *Host) runTicks(ctx context.Context) {
 		if !now.Before(tickAt) {
 			tickAt = h.getNextTickTime(now)
 			h.tickActiveGroups(now)
+			h.sampleLoad()
 			for replica := range h.links.peers {
 				wait.Wake(h.links.peers[replica].wakeup)
 			}

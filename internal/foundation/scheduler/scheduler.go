@@ -72,6 +72,17 @@ func (s *Scheduler) CountIdleSlots() int {
 	return max(s.slotCount-len(s.running), 0)
 }
 
+// GetDemand returns the workers that hold a slot or wait for one, for each slot.
+func (s *Scheduler) GetDemand() float64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	workerCount := len(s.running)
+	for class := range s.classes {
+		workerCount += len(s.classes[class].waiters)
+	}
+	return float64(workerCount) / float64(s.slotCount)
+}
+
 // dispatch grants slots to the waiters of each class, as far as that class and those before it leave any.
 func (s *Scheduler) dispatch(now time.Time) {
 	heldCounts := s.chargeWorkers(now)

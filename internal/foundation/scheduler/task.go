@@ -29,6 +29,13 @@ func (s *Scheduler) NewTask(class Class, deadline time.Time) *Task {
 	return &Task{scheduler: s, class: class, deadline: deadline, isStarted: true, isAdmitted: true}
 }
 
+// GetUsedTime returns the time for which the workers of t have held slots.
+func (t *Task) GetUsedTime() time.Duration {
+	t.scheduler.mutex.Lock()
+	defer t.scheduler.mutex.Unlock()
+	return t.usedTime
+}
+
 func (t *Task) charge(slotTime time.Duration) {
 	state := &t.scheduler.classes[t.class]
 	state.usedTime += slotTime

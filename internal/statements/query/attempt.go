@@ -65,6 +65,7 @@ func (t *target) newAttempt(ctx context.Context, c candidate) *attempt {
 func (a *attempt) getFragment() *fragment {
 	f := a.target.fragment
 	f.IsFallback, f.ExpectedState = a.isFallback, a.target.pin.state
+	f.MayRedirect = a.mayRedirect
 	f.RelayedShards, f.Bucket = a.target.relayedShards, a.target.bucket
 	f.Session.CanRestart = f.Session.CanRestart && a.target.canRestart()
 	return &f
@@ -104,6 +105,9 @@ func newHashData(hashes []uint64) plan.Data {
 }
 
 func (a *attempt) readLocal(deliveredHashes []uint64) (err error) {
+	if nodeName := a.target.findRedirect(a.local.fragment); nodeName != "" {
+		return redirectError{nodeName}
+	}
 	a.local.fragment.LeaseID = a.lease.getID()
 	if len(deliveredHashes) > 0 {
 		a.local.environment.AddData(deliveredHashesName, newHashData(deliveredHashes))
@@ -159,6 +163,10 @@ func (a *attempt) readRemote(deliveredHashes []uint64) error {
 		}
 		if failure := message.Failure; failure != nil {
 			return errcode.NewPermanent(failure.Code, "%s", failure.Message)
+		}
+		if message.FasterReplica != "" {
+			_ = stream.Finish()
+			return redirectError{message.FasterReplica}
 		}
 		if message.IsPreempted {
 			_ = stream.Finish()

@@ -245,7 +245,9 @@ func (d *distribution) listTargets() []*target {
 
 func (d *distribution) newShardTarget(index int) *target {
 	name := formatShardTarget(index)
-	return d.newTarget(name, name, d.orderReplicas(d.config.Topology.ListShards()[index])...)
+	t := d.newTarget(name, name, d.orderReplicas(d.config.Topology.ListShards()[index])...)
+	t.allowRedirect()
+	return t
 }
 
 func formatShardTarget(index int) string { return fmt.Sprintf("shard %d", index+1) }
@@ -258,7 +260,7 @@ func (e *Executor) orderReplicas(replicas [topology.ReplicaCount]topology.Node) 
 	var healthy, suspected []string
 	for offset := range replicas {
 		name := replicas[(e.node.Replica+offset)%len(replicas)].Name
-		if name != e.node.Name && (e.isRecentlyUnresponsive(name) || e.config.PeerClient.IsSuspected(name)) {
+		if e.isSuspected(name) {
 			suspected = append(suspected, name)
 		} else {
 			healthy = append(healthy, name)
@@ -267,9 +269,10 @@ func (e *Executor) orderReplicas(replicas [topology.ReplicaCount]topology.Node) 
 	return append(healthy, suspected...)
 }
 
-func (e *Executor) isRecentlyUnresponsive(nodeName string) bool {
+// isSuspected reports whether nodeName is another node that has recently failed to answer.
+func (e *Executor) isSuspected(nodeName string) bool {
 	since, ok := e.unresponsiveSince.Load(nodeName)
-	return ok && time.Since(since.(time.Time)) < e.timing.suspicionPeriod
+	return nodeName != e.node.Name && (ok && time.Since(since.(time.Time)) < e.timing.suspicionPeriod || e.config.PeerClient.IsSuspected(nodeName))
 }
 
 // mergeStates merges one block of a target's complete result.

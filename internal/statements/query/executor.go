@@ -51,6 +51,8 @@ type Config struct {
 	OpenSnapshot func(ctx context.Context, tableUUID string, options part.ReadOptions) (*part.Snapshot, error)
 	Projections  *projection.Store // Optional.
 	Queue        Queue             // Only a table with an insert queue needs it.
+	// FindFasterReplica, if not nil, returns the replica of this node's shard that should scan in its place, or "".
+	FindFasterReplica func() string
 	// MemoryLimitBytes bounds the memory of all queries on this node. 0 means 384 MiB for each core.
 	MemoryLimitBytes int64
 	// Disk holds what exceeds the memory. If it is nil, such a query fails.

@@ -74,14 +74,7 @@ func (c *testCluster) removeLastFile(_ context.Context, _ part.ReadOptions, snap
 
 func TestHealthyClusterReadsOneReplicaOfEachShard(t *testing.T) {
 	c := startItemCluster(t)
-	for _, node := range c.nodes {
-		if !strings.HasSuffix(node.name, "r1") {
-			node.setIntercept(func(context.Context, part.ReadOptions, *part.Snapshot) error {
-				t.Errorf("node %s opened a snapshot, expected only the first replicas", node.name)
-				return nil
-			})
-		}
-	}
+	c.expectReaders("s1r1", "s2r1")
 	c.checkItemQueries(false)
 }
 

@@ -27,7 +27,9 @@ type fragment struct {
 	// IsFallback says that no replica could confirm its data at once. This one answers with stale data if the settings
 	// allow that, and otherwise waits for a leader.
 	IsFallback bool
-	BlockBytes int // The size above which the replica divides a block of its result.
+	// MayRedirect lets the replica name a faster one, in place of an answer.
+	MayRedirect bool `cbor:",omitempty"`
+	BlockBytes  int  // The size above which the replica divides a block of its result.
 	// LeaseID, if not empty, names the lease that retains the snapshot for later fragments.
 	LeaseID string
 	// ExpectedState, if not nil, is what an earlier fragment of the statement has read. No other state is accepted.

@@ -75,8 +75,9 @@ func (d *distribution) getStragglerDelay(median time.Duration, status fragmentSt
 
 // candidate is one way to read a target.
 type candidate struct {
-	nodeName   string
-	isFallback bool // See fragment.IsFallback.
+	nodeName    string
+	isFallback  bool // See fragment.IsFallback.
+	mayRedirect bool // See fragment.MayRedirect.
 }
 
 // target reads the rows of one shard, or of one node, exactly once.
@@ -244,6 +245,7 @@ func (t *target) handleResult(ctx context.Context, a *attempt) (isOver bool, err
 		return true, err
 	}
 	deadline, hasDeadline := ctx.Deadline()
+	redirect, isRedirected := errors.AsType[redirectError](a.err)
 	switch {
 	case a.err == nil:
 		t.isDelivered = true
@@ -255,7 +257,11 @@ func (t *target) handleResult(ctx context.Context, a *attempt) (isOver bool, err
 	case hasDeadline && !time.Now().Before(deadline): // A connection or a replica can notice it before ctx does.
 		<-ctx.Done()
 		return true, ctx.Err()
+	case isRedirected:
+		t.followRedirect(a.nodeName, redirect.nodeName)
+		return false, nil
 	case errors.Is(a.err, errSuperseded):
+		a.mayRedirect = false
 		position := 0
 		if a.isFallback {
 			position = len(t.candidates)

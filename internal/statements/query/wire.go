@@ -51,6 +51,8 @@ type report struct {
 	Failure *statementFailure
 	// IsPreempted, in the last report, stands for operator.ErrPreempted. Only a session with CanRestart gets it.
 	IsPreempted bool `cbor:",omitempty"`
+	// FasterReplica, in the only report, redirects a fragment with MayRedirect.
+	FasterReplica string `cbor:",omitempty"`
 }
 
 type statementFailure struct {
@@ -153,6 +155,9 @@ func (r *reporter) startHeartbeats(interval time.Duration) (stop func()) {
 }
 
 func (e *Executor) serveFragment(ctx context.Context, f *fragment, stream *peer.Stream) error {
+	if nodeName := e.findRedirect(f); nodeName != "" {
+		return stream.Send(report{IsLast: true, FasterReplica: nodeName})
+	}
 	r := &reporter{stream: stream}
 	preempted, preempt := context.WithCancelCause(context.Background())
 	defer preempt(nil)

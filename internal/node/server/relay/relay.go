@@ -77,6 +77,8 @@ type Config struct {
 	PeerServer *peer.Server // New registers the handlers.
 	Engine     *engine.Engine
 	Ingest     *ingest.Service
+	// FindFasterReplica returns the replica of this node's shard that should build parts in its place, or "".
+	FindFasterReplica func() string
 }
 
 // Relay sends and receives the relayed inserts of one node. It is safe for concurrent use.
@@ -91,7 +93,7 @@ type Relay struct {
 func New(config Config) *Relay {
 	r := &Relay{config: config, replicas: replicaMonitor{peers: config.PeerClient}}
 	insertMethod.Handle(config.PeerServer, r.handleInsert)
-	loadMethod.Handle(config.PeerServer, func(context.Context, *struct{}) (*int64, error) { return new(r.loadBytes.Load()), nil })
+	loadMethod.Handle(config.PeerServer, r.handleLoad)
 	return r
 }
 

@@ -20,10 +20,19 @@ const (
 	probeTimeout  = 700 * time.Millisecond
 	// probeGrace is how long the selection of a replica waits for the second answer.
 	probeGrace = 20 * time.Millisecond
+	// slowReplicaBytes exceeds any real load.
+	slowReplicaBytes = 1 << 50
 )
 
-// loadMethod returns Relay.loadBytes.
+// loadMethod returns Relay.loadBytes. A replica that is much slower than another adds slowReplicaBytes.
 var loadMethod = peer.NewMethod[struct{}, int64]("relay.load")
+
+func (r *Relay) handleLoad(context.Context, *struct{}) (*int64, error) {
+	if r.config.FindFasterReplica() != "" {
+		return new(r.loadBytes.Load() + slowReplicaBytes), nil
+	}
+	return new(r.loadBytes.Load()), nil
+}
 
 // replicaMonitor probes the replicas of other shards.
 type replicaMonitor struct {

@@ -1,0 +1,43 @@
+package query
+
+import (
+	"context"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// expectReaders fails the test if a node other than nodeNames opens a snapshot.
+func (c *testCluster) expectReaders(nodeNames ...string) {
+	for _, node := range c.nodes {
+		node.setIntercept(func(context.Context, part.ReadOptions, *part.Snapshot) error {
+			c.t.Errorf("node %s opened a snapshot, expected only %v", node.name, nodeNames)
+			return nil
+		})
+	}
+	for _, nodeName := range nodeNames {
+		c.nodes[nodeName].setIntercept(nil)
+	}
+}
+
+func (c *testCluster) setFasterReplicas(fasterNames map[string]string) {
+	for nodeName, fasterName := range fasterNames {
+		c.nodes[nodeName].executor.config.FindFasterReplica = func() string { return fasterName }
+	}
+}
+
+func TestScanFollowsOneRedirect(t *testing.T) {
+	c := startItemCluster(t)
+	c.setFasterReplicas(map[string]string{"s1r1": "s1r3", "s2r1": "s2r2", "s2r2": "s2r1"})
+	c.expectReaders("s1r3", "s2r2")
+	c.checkItemQueries(false)
+}
+
+func TestSlowReplicaScansIfFasterOneHasStopped(t *testing.T) {
+	c := startItemCluster(t)
+	c.setFasterReplicas(map[string]string{"s1r1": "s1r3", "s2r1": "s2r2"})
+	for _, nodeName := range []string{"s1r2", "s1r3", "s2r2", "s2r3"} {
+		c.network.Servers[nodeName].Close()
+	}
+	c.checkItemQueries(false)
+}
