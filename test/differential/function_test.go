@@ -11,7 +11,7 @@ import (
 )
 
 // environmentFunctions matches the functions whose result is random, or depends on the time or the server.
-var environmentFunctions = regexp.MustCompile(`^(rand.*|generateUUIDv4|now.*|today|yesterday|version|revision|timezone|timezoneOf|hostName|displayName|current.*)$`)
+var environmentFunctions = regexp.MustCompile(`^(rand.*|generateUUIDv4|now.*|today|yesterday|version|revision|timezone|serverTimezone|timezoneOf|hostName|displayName|current.*)$`)
 
 // undefinedCalls matches the calls for which docs/functions.md promises no equal result.
 var undefinedCalls = regexp.MustCompile(strings.Join([]string{
