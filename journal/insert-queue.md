@@ -37,7 +37,7 @@ A bypass lasts until the deliveries have caught up, because direct inserts would
 ## What the simulator and the tests found
 
 - An attempt that the node had abandoned could reserve again after a `DROP PARTITION`, and return the dropped rows. It now ends with its ticket.
-- A shard that waits for a replica with unique rows answers as one with a damaged registry does, and is not bypassed.
+- A shard that waits for a replica with unique rows answered as one with a damaged registry does, and was not bypassed. Its refusal now tells them apart.
 
 ## What is weaker than without a queue
 

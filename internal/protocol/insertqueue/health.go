@@ -12,6 +12,8 @@ type Answer struct {
 	// Code is 0 for a leader that takes requests.
 	Code        errcode.Code
 	IsTransient bool
+	// LacksOnlyReplica says that TableIsReadOnly is for an absent replica, and not for the registry.
+	LacksOnlyReplica bool
 }
 
 // Availability is the state of a group, as a node that is no replica of it sees that.
@@ -27,11 +29,11 @@ const (
 // Assess judges a group by the answers that have arrived in time.
 func Assess(answers []Answer) Availability {
 	switch {
-	case slices.ContainsFunc(answers, func(a Answer) bool { return a.Code == errcode.TableIsReadOnly && !a.IsTransient }):
+	case slices.ContainsFunc(answers, func(a Answer) bool { return a.Code == errcode.TableIsReadOnly && !a.IsTransient && !a.LacksOnlyReplica }):
 		return Refusing
 	case slices.ContainsFunc(answers, func(a Answer) bool { return a.Code == 0 }):
 		return Available
-	case len(answers) < 2 || slices.ContainsFunc(answers, func(a Answer) bool { return a.Code == errcode.TooFewLiveReplicas }):
+	case len(answers) < 2 || slices.ContainsFunc(answers, func(a Answer) bool { return a.Code == errcode.TooFewLiveReplicas || a.LacksOnlyReplica }):
 		return Unavailable
 	}
 	return Available

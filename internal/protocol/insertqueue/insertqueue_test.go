@@ -42,7 +42,7 @@ func TestAssess(t *testing.T) {
 	alone, damaged := Answer{Code: errcode.TooFewLiveReplicas}, Answer{Code: errcode.TableIsReadOnly}
 	for expected, cases := range map[Availability][][]Answer{
 		Available:   {{leader}, {alone, leader}, {electing, electing}},
-		Unavailable: {{}, {electing}, {alone, electing}},
+		Unavailable: {{}, {electing}, {alone, electing}, {electing, {Code: errcode.TableIsReadOnly, LacksOnlyReplica: true}}},
 		Refusing:    {{damaged}, {damaged, leader}, {alone, damaged}},
 	} {
 		for _, answers := range cases {

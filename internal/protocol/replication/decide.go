@@ -41,6 +41,8 @@ type Decision struct {
 	// BlockingReason says why no history can be adopted yet. It is empty if one can.
 	BlockingReason string
 	WaitingFor     manifest.ReplicaSet
+	// LacksOnlyReplica says that the registry shows no damage, and that the answer of an absent replica can end the wait.
+	LacksOnlyReplica bool
 	// RegistryProblem says why the registry is not current. It is empty if it is.
 	RegistryProblem string
 	Source          Source
@@ -97,6 +99,7 @@ func Decide(evidence Evidence) Decision {
 	default:
 		decision.WaitingFor = cmp.Or(manifest.AllReplicas&^replicas.all&^assumedLost, manifest.AllReplicas&^replicas.voters)
 		decision.BlockingReason = evidence.describeInsufficientReports(decision, replicas, rollbackRisk)
+		decision.LacksOnlyReplica = decision.RegistryProblem == "" && evidence.Image.IsUntouched && !hasAllReports
 		return decision
 	}
 	isLogMissing := decision.Adopted.Index == 0 && evidence.IsStarted && replicas.verified.Len() < quorumSize

@@ -63,9 +63,10 @@ type electionState struct {
 	listedEpoch  manifest.Epoch
 	listDeadline time.Duration
 	// blockingReason and waitingFor say why the last campaign could not succeed.
-	blockingReason string
-	waitingFor     manifest.ReplicaSet
-	blockedUntil   time.Duration // The end of the random delay after that campaign, or 0.
+	blockingReason   string
+	waitingFor       manifest.ReplicaSet
+	lacksOnlyReplica bool          // See Decision. It is valid while waitingFor is not 0.
+	blockedUntil     time.Duration // The end of the random delay after that campaign, or 0.
 }
 
 type phase uint8
@@ -256,6 +257,7 @@ func (g *Group) startPreVote() {
 	g.election.isRestoreRequested = g.election.getCommand() != nil
 	if g.getReachable().Len() < quorumSize {
 		g.election.blockingReason, g.election.waitingFor = "no other replica is reachable", manifest.AllReplicas&^g.getReachable()
+		g.election.lacksOnlyReplica = true
 		return
 	}
 	g.election.round++
@@ -381,7 +383,7 @@ func (g *Group) decide(reports [replicaCount]*Report) (decision Decision, mayPro
 	if decision.BlockingReason != "" && decision.BlockingReason != g.election.blockingReason {
 		g.logEvent("read-only: %s", decision.BlockingReason)
 	}
-	g.election.blockingReason, g.election.waitingFor = decision.BlockingReason, decision.WaitingFor
+	g.election.blockingReason, g.election.waitingFor, g.election.lacksOnlyReplica = decision.BlockingReason, decision.WaitingFor, decision.LacksOnlyReplica
 	if decision.BlockingReason != "" {
 		g.abandonBlockedCandidacy()
 		return decision, false

@@ -1,10 +1,19 @@
 package replication
 
 import (
+	"strings"
+
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
+
+const waitingForSeparator = "; waiting for "
+
+// MayLackOnlyReplica reports whether err can be from a Reply with LacksOnlyReplica. Only its text survives a relay.
+func MayLackOnlyReplica(err error) bool {
+	return errcode.Is(err, errcode.TableIsReadOnly) && strings.Contains(err.Error(), waitingForSeparator)
+}
 
 // Dequeue removes the parts of an insertqueue.Plan with the position PlannedAt.
 type Dequeue struct {

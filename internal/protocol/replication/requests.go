@@ -104,7 +104,8 @@ type Reply struct {
 	DetachedRows *manifest.DetachedRows `cbor:"45,keyasint,omitempty"`
 	Streams      *stream.Snapshot       `cbor:"70,keyasint,omitempty"` // Answers Read.Streams.
 	// Backlogs answers Read.ListsBacklogs.
-	Backlogs []insertqueue.Backlog `cbor:"80,keyasint,omitempty"`
+	Backlogs         []insertqueue.Backlog `cbor:"80,keyasint,omitempty"`
+	LacksOnlyReplica bool                  `cbor:"81,keyasint,omitempty"` // See Decision.
 	// ReservedIndex is the last applied index at a Reserve.
 	ReservedIndex uint64 `cbor:"41,keyasint,omitempty"`
 	// SalvageLookupTicket answers a Reserve with the ticket of the leader's last SalvageLookup, or its epoch and sequence 0.
@@ -219,7 +220,9 @@ func (g *Group) getFollowerRefusal() Reply {
 	case g.getReachable().Len() < quorumSize:
 		return refuse(errcode.TooFewLiveReplicas, "%s; waiting for %s", e.blockingReason, g.formatNames(e.waitingFor))
 	default:
-		return refuse(errcode.TableIsReadOnly, "%s; waiting for %s", e.blockingReason, g.formatNames(e.waitingFor))
+		refusal := refuse(errcode.TableIsReadOnly, "%s%s%s", e.blockingReason, waitingForSeparator, g.formatNames(e.waitingFor))
+		refusal.LacksOnlyReplica = e.lacksOnlyReplica
+		return refusal
 	}
 }
 

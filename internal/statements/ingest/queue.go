@@ -13,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
 )
 
@@ -67,7 +68,7 @@ func (i *Insert) WatchShard(ctx context.Context, shardNumber int) (_ context.Con
 		case err == nil:
 		case errors.Is(context.Cause(ctx), errBypassed):
 			return errcode.IsRetryable(err) || errors.Is(err, context.Canceled)
-		case code == errcode.TooFewLiveReplicas || code == errcode.UnknownStatusOfInsert:
+		case code == errcode.TooFewLiveReplicas || code == errcode.UnknownStatusOfInsert || replication.MayLackOnlyReplica(err):
 			monitor.examineShard(shardNumber, shardCount, false)
 			return ctx.Err() == nil && monitor.isBypassed(shardNumber)
 		}

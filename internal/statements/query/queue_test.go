@@ -1,0 +1,78 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+// fakeQueue reports each shard at position 10. The last of 8 shards adds lastReport.
+type fakeQueue struct {
+	shard int
+	*queueScript
+}
+
+type queueScript struct {
+	lastReport insertqueue.Report
+	waitError  error
+	waitCount  atomic.Int64
+}
+
+func (q fakeQueue) ReportQueue(string, uint64) (*insertqueue.Report, error) {
+	report := &insertqueue.Report{Snapshots: map[int]manifest.Position{q.shard: {Epoch: 1, Index: 10}}}
+	if q.shard == 8 {
+		report.Add(&q.lastReport)
+	}
+	return report, nil
+}
+
+func (q fakeQueue) WaitForDeliveries(context.Context, string, map[int]manifest.Position) error {
+	q.waitCount.Add(1)
+	return q.waitError
+}
+
+func (fakeQueue) HasRegistryFault(context.Context, string) bool { return false }
+
+func TestQueueReportsReachTheStatement(t *testing.T) {
+	reportDelivery := func(index uint64) insertqueue.Report {
+		return insertqueue.Report{Deliveries: []manifest.Delivery{{Shard: 2, Position: manifest.Position{Epoch: 1, Index: index}}}}
+	}
+	backlog := insertqueue.Report{Barriers: map[int]manifest.Position{8: {Epoch: 1, Index: 10}}}
+	for _, test := range []struct {
+		name              string
+		lastReport        insertqueue.Report
+		waitError         error
+		expectedWaitCount int64
+	}{
+		{"delivered before the snapshot", reportDelivery(10), nil, 0},
+		{"delivered after the snapshot", reportDelivery(11), nil, 1},
+		{"queued", backlog, nil, 1},
+		{"undeliverable", backlog, errors.New("the home is down"), 1},
+	} {
+		for _, maximumDirectShards := range []int{2, 8} {
+			c, script := startCluster(t, 8), &queueScript{lastReport: test.lastReport, waitError: test.waitError}
+			c.createTable("CREATE TABLE items ENGINE = MergeTree PARTITION BY value % 2 ORDER BY (value) AS SELECT number AS value FROM numbers(100)")
+			c.tables["items"].Deduplication.DigestKeyID = 1
+			for _, node := range c.nodes {
+				node.executor.maximumDirectShards, node.executor.config.Queue = maximumDirectShards, fakeQueue{node.executor.node.Shard, script}
+			}
+			for query, expected := range map[string]string{
+				"SELECT sum(value) FROM items":                                           "4950\n",
+				"SELECT value FROM items ORDER BY value DESC LIMIT 1":                    "99\n",
+				"SELECT value FROM items WHERE value = 1":                                "1\n",
+				"SELECT count() FROM numbers(200) WHERE number IN (SELECT * FROM items)": "100\n",
+			} {
+				actual, statistics, err := c.nodes["s1r1"].runFormatted(query+" SETTINGS fallback_to_stale_replicas_for_distributed_queries = 1", "TSV")
+				require.NoError(t, err)
+				if waitCount := script.waitCount.Swap(0); actual != expected || waitCount != test.expectedWaitCount || statistics.Stale != (test.waitError != nil) {
+					t.Errorf("%s, up to %d direct shards, %s: result %q after %d waits, stale %v", test.name, maximumDirectShards, query, actual, waitCount, statistics.Stale)
+				}
+			}
+		}
+	}
+}
