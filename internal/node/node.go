@@ -280,6 +280,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	statements.RegisterMetrics(prometheus.DefaultRegisterer)
 	n.runUntilCleanup(statements.GetKafka().Run)
 	n.runUntilCleanup(statements.RunDeletes)
+	n.runUntilCleanup(statements.RunExpiries)
 	n.runUntilCleanup(func(ctx context.Context) { statements.RunArchives(ctx, delayedExpiries) })
 	var monitor coordinator.Monitor
 	n.admin = admin.New(admin.Config{Topology: nodes, NodeName: n.Name, RestoreMode: cluster.Restore, Authenticator: n.authenticator,

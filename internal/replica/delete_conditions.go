@@ -127,7 +127,7 @@ func (g *group) createSelectedDeletes(table *schema.Table, isSelected func(schem
 			case err != nil:
 				return nil, errcode.New(errcode.AllReplicasAreStale, "replica %s lacks the condition of the delete at version %d: %w", g.host.node.Name, d.Version, err)
 			default:
-				deletes = append(deletes, part.Delete{EndVersion: deletion.GetEndVersion(d), Condition: condition})
+				deletes = append(deletes, part.Delete{StartVersion: deletion.GetStartVersion(d, summary.PartitionID), EndVersion: deletion.GetEndVersion(d), Condition: condition})
 			}
 		}
 		return deletes, result

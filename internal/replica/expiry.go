@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -42,6 +43,11 @@ func (c *expiryChecker) listExpiredFiles(
 		}
 		for _, file := range partition.Files {
 			mayBeExpired, isExpired := analyzeExpiry(layout, nowSeconds, file.GetRanges)
+			// A part without rows still makes the retries of its inserts duplicates, until its whole partition has expired.
+			if rowCount, err := snapshot.Deletes.CountStoredRows(file); err == nil && rowCount == 0 {
+				_, isExpired = analyzeExpiry(layout, nowSeconds, partition.GetKeyBounds)
+				mayBeExpired = false
+			}
 			if mayBeExpired && !isExpired {
 				expiry := previousExpiries[file]
 				if expiry <= nowSeconds {
@@ -139,6 +145,34 @@ func (h *Host) ExpireParts(ctx context.Context, tableUUID string) error {
 		return errcode.New(errcode.TableIsReadOnly, "node %s does not lead its shard", h.node.Name)
 	}
 	return g.tasks.run(ctx, g.expireParts)
+}
+
+// FindExpiry drops the expired parts of a table. If expired rows remain in a partition, or in any if partitionID is empty, it returns
+// the Unix time by which they have, and otherwise 0. It fails unless this node leads its shard.
+func (h *Host) FindExpiry(ctx context.Context, tableUUID string, tableVersion uint64, partitionID string) (int64, error) {
+	g, err := h.getGroup(tableUUID)
+	if err == nil {
+		err = h.ExpireParts(ctx, tableUUID)
+	}
+	if err != nil {
+		return 0, err
+	}
+	var now time.Time
+	var isLeader, areMergesStopped bool
+	g.readState(func() {
+		now, isLeader = g.machine.GetAgreedTime()
+		areMergesStopped = g.machine.Manifest().MergesStopped
+	})
+	if !isLeader {
+		return 0, errcode.New(errcode.TableIsReadOnly, "node %s does not lead its shard", h.node.Name)
+	}
+	switch foundID, err := h.FindExpiredRows(ctx, tableUUID, tableVersion, partitionID, now.Unix()); {
+	case err != nil || foundID == "":
+		return 0, err
+	case areMergesStopped:
+		return 0, errcode.NewPermanent(errcode.Unfinished, "partition ID %s has expired rows, but SYSTEM STOP MERGES has stopped the TTL", foundID)
+	}
+	return now.Unix(), nil
 }
 
 // FindExpiredRows returns the ID of a partition with a row that has expired at the Unix time nowSeconds, or the empty string.

@@ -274,6 +274,9 @@ func (p *parser) parseAlterCommand() AlterCommand {
 			command.BackupName = p.parseString()
 		}
 	default:
+		if p.accept(string(MaterializeTTL)) {
+			return p.parseMutationScope(MaterializeTTL)
+		}
 		if p.accept("DELETE") {
 			return p.parseDeleteCommand()
 		}

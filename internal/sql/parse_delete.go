@@ -9,11 +9,16 @@ func (p *parser) parseDelete() *AlterTable {
 	return statement
 }
 
-func (p *parser) parseDeleteCommand() AlterCommand {
-	command := AlterCommand{Kind: DeleteRows}
+func (p *parser) parseMutationScope(kind AlterKind) AlterCommand {
+	command := AlterCommand{Kind: kind}
 	if p.accept("IN PARTITION") {
 		command.Partition = p.parsePartition()
 	}
+	return command
+}
+
+func (p *parser) parseDeleteCommand() AlterCommand {
+	command := p.parseMutationScope(DeleteRows)
 	p.expect("WHERE")
 	command.Condition = p.parseExpression()
 	return command

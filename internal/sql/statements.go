@@ -91,7 +91,8 @@ const (
 	Unfreeze        AlterKind = "UNFREEZE"
 	AttachBackup    AlterKind = "ATTACH BACKUP" // Loads a frozen copy. ClickHouse has no such command.
 
-	DeleteRows AlterKind = "DELETE" // Also DELETE FROM.
+	DeleteRows     AlterKind = "DELETE" // Also DELETE FROM.
+	MaterializeTTL AlterKind = "MATERIALIZE TTL"
 
 	ModifyQuery           AlterKind = "MODIFY QUERY"
 	AddProjection         AlterKind = "ADD PROJECTION"

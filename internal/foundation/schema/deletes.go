@@ -18,6 +18,8 @@ type Expiry struct {
 	FunctionVersion int    `json:"function_version"`
 	// EndVersion, if not 0, spares the inserts from this version on, because a materialized view derives its rows from them.
 	EndVersion uint64 `json:"end_version,omitempty"`
+	// DetachVersions spares the rows that were detached: by partition ID, the inserts below a version. The empty ID stands for all others.
+	DetachVersions map[string]uint64 `json:"detach_versions,omitempty"`
 }
 
 // Deletes is the state of the deletes of a table.

@@ -67,6 +67,8 @@ type Table struct {
 	// PartitionFunctionVersion and TTLFunctionVersion are those of the statements that defined the clauses, or 0 before version 4.
 	PartitionFunctionVersion int `json:"partition_function_version,omitempty"`
 	TTLFunctionVersion       int `json:"ttl_function_version,omitempty"`
+	// ExpiresRows says that the TTL also removes the expired rows of parts that have others.
+	ExpiresRows bool `json:"expires_rows,omitempty"`
 	// Engine, PrimaryKey, Settings and Comment are kept as declared, for SHOW CREATE TABLE.
 	Engine     string            `json:"engine"`
 	PrimaryKey string            `json:"primary_key,omitempty"`

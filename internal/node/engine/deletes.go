@@ -38,7 +38,7 @@ func (x *execution) deleteRows(ctx context.Context, statement *sql.AlterTable) e
 	if _, err := x.resolveCurrentTable(ctx, name); err != nil {
 		return err
 	}
-	table, err := x.config.Catalog.GetState().ResolveDeleteTarget(name)
+	table, err := x.config.Catalog.GetState().ResolveDeleteTarget("DELETE", name)
 	if err != nil {
 		return err
 	}

@@ -87,6 +87,7 @@ func New(config Config) *Engine {
 	checkBackupStatementMethod.Handle(config.PeerServer, e.handleCheckBackupStatement)
 	findExpiredRowsMethod.Handle(config.PeerServer, e.handleFindExpiredRows)
 	findNewInsertsMethod.Handle(config.PeerServer, e.handleFindNewInserts)
+	findExpiryMethod.Handle(config.PeerServer, e.handleFindExpiry)
 	deleteFailureMethod.Handle(config.PeerServer, e.handleDeleteFailure)
 	inspectBackupMethod.Handle(config.PeerServer, e.handleInspectBackup)
 	return e
@@ -193,6 +194,9 @@ func (x *execution) execute(ctx context.Context, statement sql.Statement) error 
 		if sql.HasAddShards(node.Commands) {
 			return x.addShards(ctx, node)
 		}
+		if len(node.Commands) == 1 && node.Commands[0].Kind == sql.MaterializeTTL {
+			return x.materializeTTL(ctx, node.Table, node.Commands[0])
+		}
 		if node.Commands[0].Kind == sql.DeleteRows {
 			return x.deleteRows(ctx, node)
 		}
@@ -207,7 +211,7 @@ func (x *execution) execute(ctx context.Context, statement sql.Statement) error 
 	if x.logRemovals(statement, err); err != nil {
 		return err
 	}
-	return x.waitForProjections(ctx, statement)
+	return x.waitForMutations(ctx, statement)
 }
 
 func (x *execution) getDDLTimeout() time.Duration {

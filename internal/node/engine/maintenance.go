@@ -97,7 +97,8 @@ func callAnyReplica[Response any](ctx context.Context, e *Engine, shard int, met
 	if index := slices.Index(errs, nil); index >= 0 {
 		return responses[index], nil
 	}
-	return nil, explainTimeout(ctx, request.Action, errs[0])
+	// Only the leader can answer some requests, and the others refuse them with a retryable code.
+	return nil, explainTimeout(ctx, request.Action, errs[max(slices.IndexFunc(errs, func(err error) bool { return errcode.Is(err, errcode.Unfinished) }), 0)])
 }
 
 func (e *Engine) handleMaintenance(ctx context.Context, request *maintenanceRequest) (_ *struct{}, err error) {

@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -64,17 +63,17 @@ func (x *execution) optimize(ctx context.Context, statement *sql.Optimize) error
 			return fmt.Errorf("the parts are merged, but FINAL needs every replica to remove the dropped columns: %w", err)
 		}
 	}
-	if err == nil && appliesTTL && !dropsOnlyWholeParts(table) {
+	if err == nil && appliesTTL && table.ExpiresRows {
+		if err := x.expireRows(ctx, table, request.PartitionID); err != nil {
+			return err
+		}
+		return x.waitForDeletes(ctx, table.UUID, max(x.settings.MutationsSync, 1))
+	}
+	if err == nil && appliesTTL && !ddl.DropsOnlyWholeParts(table) {
 		request.Action = "OPTIMIZE"
 		return x.checkExpiredRows(ctx, table, request)
 	}
 	return err
-}
-
-// dropsOnlyWholeParts reports whether ttl_only_drop_parts is set. Only a table of 7db1556 can have the value 0.
-func dropsOnlyWholeParts(table *schema.Table) bool {
-	value := table.Settings["ttl_only_drop_parts"]
-	return value == "1" || strings.EqualFold(value, "true")
 }
 
 func (x *execution) checkExpiredRows(ctx context.Context, table *schema.Table, request maintenanceRequest) error {
@@ -83,8 +82,8 @@ func (x *execution) checkExpiredRows(ctx context.Context, table *schema.Table, r
 		if err != nil || *partitionID == "" {
 			return err
 		}
-		return errcode.NewPermanent(errcode.Unfinished, "OPTIMIZE FINAL has merged the parts, but leaves expired rows in partition ID %s. The TTL drops a part "+
-			"only once all its rows have expired, and none while it is suspended or merges are stopped. Filter those rows in queries, or drop the "+
-			"partition. To accept them, omit FINAL, or create the table with ttl_only_drop_parts = 1", *partitionID)
+		return errcode.NewPermanent(errcode.Unfinished, "OPTIMIZE FINAL has merged the parts, but leaves expired rows in partition ID %s. A TTL from before "+
+			"`lodestone upgrade finalize` drops a part only once all its rows have expired, and none while it is suspended or merges are stopped. "+
+			"After that command, MODIFY TTL makes it remove single rows. To accept them, omit FINAL", *partitionID)
 	})
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -15,8 +16,8 @@ import (
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
-// waitForProjections applies mutations_sync to MATERIALIZE PROJECTION. Without it, the replicas build in the background.
-func (x *execution) waitForProjections(ctx context.Context, statement sql.Statement) error {
+// waitForMutations applies mutations_sync to MATERIALIZE PROJECTION and MODIFY TTL. Without it, the replicas work in the background.
+func (x *execution) waitForMutations(ctx context.Context, statement sql.Statement) error {
 	alter, isAlter := statement.(*sql.AlterTable)
 	if !isAlter || x.settings.MutationsSync == 0 {
 		return nil
@@ -24,6 +25,11 @@ func (x *execution) waitForProjections(ctx context.Context, statement sql.Statem
 	ctx, cancel := x.limitWait(ctx)
 	defer cancel()
 	for _, command := range alter.Commands {
+		if command.Kind == sql.ModifyTTL {
+			if err := x.materializeTTL(ctx, alter.Table, command); err != nil {
+				return fmt.Errorf("the TTL is changed, but has not removed its rows yet: %w", err)
+			}
+		}
 		if command.Kind != sql.MaterializeProjection {
 			continue
 		}

@@ -10,6 +10,7 @@ package deletion
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -48,6 +49,7 @@ func AppendDelete(deletes []schema.Delete, added schema.Delete) []schema.Delete 
 	}
 	return append(slices.DeleteFunc(slices.Clone(deletes), func(d schema.Delete) bool {
 		return d.Expiry != nil && d.Expiry.TTL == added.Expiry.TTL && d.Expiry.FunctionVersion == added.Expiry.FunctionVersion &&
+			(added.Expiry.DetachVersions == nil || maps.Equal(added.Expiry.DetachVersions, d.Expiry.DetachVersions)) &&
 			d.UnixTime <= added.UnixTime && GetEndVersion(d) <= GetEndVersion(added) && (added.PartitionID == "" || added.PartitionID == d.PartitionID)
 	}), added)
 }
@@ -58,6 +60,17 @@ func GetEndVersion(d schema.Delete) uint64 {
 		return d.Expiry.EndVersion
 	}
 	return d.Version
+}
+
+// GetStartVersion returns the table version below which the inserts into a partition keep their rows despite d.
+func GetStartVersion(d schema.Delete, partitionID string) uint64 {
+	if d.Expiry == nil {
+		return 0
+	}
+	if version, isListed := d.Expiry.DetachVersions[partitionID]; isListed {
+		return version
+	}
+	return d.Expiry.DetachVersions[""]
 }
 
 // AffectsPartition reports whether d can remove rows of a partition.

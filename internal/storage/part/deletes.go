@@ -19,10 +19,10 @@ type RowCondition interface {
 	SelectRows(rows *column.Block) ([]uint32, error)
 }
 
-// Delete removes the rows that match Condition from the inserts whose TableVersion is below EndVersion.
+// Delete removes the rows that match Condition from the inserts whose TableVersion is in [StartVersion, EndVersion).
 type Delete struct {
-	EndVersion uint64
-	Condition  RowCondition
+	StartVersion, EndVersion uint64
+	Condition                RowCondition
 }
 
 // Deletes gives the readers of a table the deletes that a file lacks. A nil *Deletes belongs to a table that never had one.
@@ -114,8 +114,9 @@ func (d *Deletes) OpenFilter(ctx context.Context, file *File) (*RowFilter, error
 		return nil, err
 	}
 	for index, listed := range deletes {
-		if slices.Max(versions) >= listed.EndVersion {
-			all.deletes[index].isInsertAffected = column.MapSlice(versions, func(version uint64) bool { return version < listed.EndVersion })
+		isAffected := column.MapSlice(versions, func(version uint64) bool { return listed.StartVersion <= version && version < listed.EndVersion })
+		if slices.Contains(isAffected, false) {
+			all.deletes[index].isInsertAffected = isAffected
 		}
 	}
 	return all.narrow(file.GetSegmentRanges, segmentCount, func(d filteredDelete) bool {

@@ -22,7 +22,7 @@ const (
 	maximumDefinitionBytes = 256 << 10
 )
 
-// tableSettings lists the MergeTree settings that are accepted. Only insert_queue and those of deduplication have an effect.
+// tableSettings lists the MergeTree settings that are accepted. Only insert_queue and those of deduplication and of the TTL have an effect.
 var tableSettings = strings.Fields(`allow_nullable_key enable_mixed_granularity_parts fsync_after_insert fsync_part_directory
 	min_compressed_bytes_to_fsync_after_fetch min_compressed_bytes_to_fsync_after_merge min_rows_to_fsync_after_merge index_granularity
 	index_granularity_bytes insert_queue max_bytes_to_merge_at_max_space_in_pool max_parts_in_total merge_max_block_size

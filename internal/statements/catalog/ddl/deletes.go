@@ -55,14 +55,14 @@ func (t *Table) applyDeleteChange(change *DeleteChange) {
 	}
 }
 
-// ResolveDeleteTarget returns the table from which a DELETE that names the qualified name removes rows.
-func (s *State) ResolveDeleteTarget(name sql.TableName) (*schema.Table, error) {
+// ResolveDeleteTarget returns the table from which action removes rows, if it names the qualified name.
+func (s *State) ResolveDeleteTarget(action string, name sql.TableName) (*schema.Table, error) {
 	stored, err := s.Resolve(name)
-	if err := cmp.Or((&planner{state: s}).refuseViewChange("DELETE", name), err); err != nil {
+	if err := cmp.Or((&planner{state: s}).refuseViewChange(action, name), err); err != nil {
 		return nil, err
 	}
 	if GetName(stored) != name {
-		return nil, newDistributedError("DELETE", stored)
+		return nil, newDistributedError(action, stored)
 	}
 	return stored, nil
 }
@@ -80,7 +80,7 @@ func (p *planner) deleteRows(statement *DeleteRows) error {
 	if err := p.FormatVersion.Get().Require(clusterformat.Version4, "DELETE"); err != nil {
 		return err
 	}
-	stored, err := p.state.ResolveDeleteTarget(Qualify(statement.Table, p.Database))
+	stored, err := p.state.ResolveDeleteTarget("DELETE", Qualify(statement.Table, p.Database))
 	if err != nil {
 		return err
 	}
@@ -88,11 +88,7 @@ func (p *planner) deleteRows(statement *DeleteRows) error {
 	if stored.UUID != statement.Definition.UUID || stored.FenceVersion > statement.Definition.Version {
 		return errcode.New(errcode.MetadataMismatch, "the columns or names of table %s changed while the DELETE started, and nothing was deleted; retry it", GetName(stored))
 	}
-	if len(stored.Deletes.Pending) >= maximumPendingDeletes {
-		return errcode.New(errcode.TooManyParts, "table %s has %d unfinished deletes, which is the limit; system.mutations says what they wait for",
-			GetName(stored), len(stored.Deletes.Pending))
-	}
-	if err := checkDeleteColumns(stored, added.ColumnIDs, "DELETE"); err != nil {
+	if err := cmp.Or(checkPendingDeletes(stored), checkDeleteColumns(stored, added.ColumnIDs)); err != nil {
 		return err
 	}
 	table := p.editTable(stored.UUID)
@@ -103,12 +99,20 @@ func (p *planner) deleteRows(statement *DeleteRows) error {
 	return nil
 }
 
+func checkPendingDeletes(table *schema.Table) error {
+	if len(table.Deletes.Pending) < maximumPendingDeletes {
+		return nil
+	}
+	return errcode.New(errcode.TooManyParts, "table %s has %d unfinished deletes, which is the limit; system.mutations says what they wait for",
+		GetName(table), len(table.Deletes.Pending))
+}
+
 // checkDeleteColumns refuses a condition on a column whose stored values are not those that a query sees.
-func checkDeleteColumns(table *schema.Table, columnIDs []schema.ColumnID, clause string) error {
+func checkDeleteColumns(table *schema.Table, columnIDs []schema.ColumnID) error {
 	for _, id := range columnIDs {
 		if c := table.FindColumnByID(id); table.IsCollapsing() && !slices.Contains(table.SortKey, id) {
-			return errcode.New(errcode.NotImplemented, "%s of a %s can read only the columns of ORDER BY, and not %q, because rows are combined when they are read",
-				clause, table.GetEngineFamily(), c.Name)
+			return errcode.New(errcode.NotImplemented, "a DELETE from a %s can read only the columns of ORDER BY, and not %q, because rows are combined when they are read",
+				table.GetEngineFamily(), c.Name)
 		}
 	}
 	return nil

@@ -8,16 +8,17 @@ import (
 )
 
 // recordFunctionVersions gives the expressions that a statement has added to table the current function version. previous is
-// empty for a new table. Before cluster format version 4, they keep the versions that the previous release gives them.
+// empty for a new table. Before cluster format version 4, they keep the versions that the previous release gives them,
+// and a TTL drops only whole parts.
 func (p *planner) recordFunctionVersions(table, previous *schema.Table, hasNewTTL bool) {
 	if hasNewTTL {
-		table.TTLFunctionVersion = 0
+		table.TTLFunctionVersion, table.ExpiresRows = 0, false
 	}
 	if p.FormatVersion.Get() < clusterformat.Version4 {
 		return
 	}
 	if hasNewTTL && table.TTL != "" {
-		table.TTLFunctionVersion = schema.CurrentFunctionVersion
+		table.TTLFunctionVersion, table.ExpiresRows = schema.CurrentFunctionVersion, !DropsOnlyWholeParts(table)
 	}
 	if table.PartitionBy != nil && previous.PartitionBy == nil {
 		table.PartitionFunctionVersion = schema.CurrentFunctionVersion

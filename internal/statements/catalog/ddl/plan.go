@@ -75,6 +75,8 @@ func Plan(state *State, request Request) (Entry, error) {
 		err = p.planArchiveStep(statement)
 	case *DeleteRows:
 		err = p.deleteRows(statement)
+	case *ExpireRows:
+		err = p.expireRows(statement)
 	case *FinishDeletes:
 		p.finishDeletes(statement)
 	case *sql.CreateDatabase:
@@ -307,7 +309,7 @@ func (p *planner) createTable(statement *sql.CreateTable) error {
 	definition.UUID, definition.Database, definition.Name, definition.ShardCount = p.UUID, name.Database, name.Name, p.ShardCount
 	definition.Deduplication.DigestKeyID = schema.ComputeDigestKeyID(schema.DeriveDigestKey(p.state.DigestKey))
 	p.recordFunctionVersions(definition, &schema.Table{}, true)
-	if err := cmp.Or(validateTable(definition, &schema.Table{}), p.requireKnownFunctions(definition), p.checkCollapsing(definition, &schema.Table{}), p.checkProjections(definition)); err != nil {
+	if err := cmp.Or(validateTable(definition, &schema.Table{}), p.checkRowExpiry(definition), p.requireKnownFunctions(definition), p.checkCollapsing(definition, &schema.Table{}), p.checkProjections(definition)); err != nil {
 		return err
 	}
 	table := &Table{Definition: definition, PassedFenceVersion: 1}

@@ -140,7 +140,7 @@ func TestRefusedStatementsChangeNothing(t *testing.T) {
 		{"CREATE TABLE t (a Date) ENGINE = MergeTree(a, a, 8192) ORDER BY a", errcode.BadArguments, "argument 1"},
 		{"CREATE TABLE t (a Date) ENGINE = ReplicatedMergeTree('/t', 'r', a) ORDER BY a", errcode.BadArguments, "argument 3"},
 		{"CREATE TABLE t (a UInt8) ORDER BY a SETTINGS storage_policy = 'hot_to_s3'", errcode.UnknownPolicy, "hot_to_s3"},
-		{"CREATE TABLE t (a Date) ORDER BY a TTL a SETTINGS ttl_only_drop_parts = 0", errcode.NotImplemented, "ttl_only_drop_parts"},
+		{"CREATE TABLE t (a Date) ORDER BY a TTL a SETTINGS ttl_only_drop_parts = 2", errcode.BadArguments, "ttl_only_drop_parts"},
 		{"CREATE TABLE t AS events ENGINE = Distributed(main, default, events) TTL t", errcode.BadArguments, "TTL"},
 		{"CREATE TABLE t (a UInt8 DEFAULT 1) ENGINE = Distributed(main, default, absent)", errcode.NotImplemented, "DEFAULT 1"},
 		{"ALTER TABLE events_all ADD COLUMN device String DEFAULT 'other'", errcode.DuplicateColumn, "device"},

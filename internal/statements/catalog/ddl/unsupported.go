@@ -59,9 +59,5 @@ func checkTableSettings(values map[string]string) error {
 	if value, isSet := values[schema.InsertQueueSetting]; isSet && value != "0" && value != "1" {
 		return errcode.New(errcode.BadArguments, "%s is %.100q, expected 0 or 1", schema.InsertQueueSetting, value)
 	}
-	if value, isSet := values["ttl_only_drop_parts"]; isSet && value != "1" && !strings.EqualFold(value, "true") {
-		return errcode.New(errcode.NotImplemented,
-			"ttl_only_drop_parts = %.100s is not supported: a part is dropped when all its rows have expired", value)
-	}
-	return nil
+	return checkTTLSettings(values)
 }
