@@ -48,6 +48,7 @@ The last form runs the clients against a cluster whose machines someone else bre
 | Drops, detaches and column changes hold on every branch | protocol.md | Each disaster has a table with random statements before, during and after the damage. Every replica must return the exact rows, also after all partitions are attached. |
 | No shard depends on another | catalog.md | While one is down, every other node saves an insert. With three shards, it goes into a table that is created then. |
 | A TTL drops only expired rows, for good | statements.md | An eighth of the batches has rows that expire 0 to 49 s after the time of their partition. All rules apply until then. Once an answer lacks them, no later one has them, unless an insert was slow or a fork of its shard came between. At the end, every fully expired partition is gone. |
+| A delete removes the matching rows of earlier inserts, no others, and for good | deletes.md | Half of each batch belongs to one of eight users, who are deleted in turn while batches are retried. Half of the reads use a projection. Only a retry of an insert that a forced restore gave up, or the replay of one held as `deleted`, may store them again. At the end every delete is done. |
 | A backup has whole inserts, each once | runbook.md, statements.md | A replica is frozen under inserts. The copy is loaded into the full table, and again after `TRUNCATE`. The result is checked as a read at the time of the freeze. |
 | The cluster recovers, and nothing crashes | runbook.md | After each 30 s of faults, every node saves an insert, passes `CHECK TABLE` and gets in sync. Only a node with a flipped journal may exit. |
 

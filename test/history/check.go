@@ -43,6 +43,8 @@ const (
 	ViewIsExact          Promise = "a materialized view counts each saved insert once, also after its source has lost the rows"
 	TokenOutlivesGrowth  Promise = "each token counts once in every read, before, while and after its table gets more shards"
 	ConflictIsKept       Promise = "a queued insert whose token has other values is kept as rejected, and no other insert is"
+	DeletedIsAbsent      Promise = "a delete removes the matching rows of every earlier insert, and nothing brings them back"
+	DeleteSparesOthers   Promise = "a delete keeps the other rows, and those of later inserts"
 	ProcessesSurvive     Promise = "no process crashes"
 )
 
@@ -106,7 +108,7 @@ func Check(history *History) []Violation {
 	c.checkRestores()
 	c.checkFinalReads()
 	c.checkRejectedReads()
-	return slices.Concat(c.violations, checkStreams(history), checkKafka(history), checkViews(history), checkGrowth(history))
+	return slices.Concat(c.violations, checkStreams(history), checkKafka(history), checkViews(history), checkGrowth(history), checkDeletes(history))
 }
 
 func (c *checker) indexWrites() {

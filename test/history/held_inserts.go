@@ -63,6 +63,9 @@ func (d *activeDataLossFault) resolveHeldInserts(ctx context.Context) error {
 			if insert.CanReplay && (!isUnlogged || isSaved || !hasToken && isFromParts) {
 				action = "replay"
 			}
+			if action == "replay" && slices.Contains(reasons, "deleted") {
+				d.runner.recordUnfilteredReplay(insert)
+			}
 			if action == "replay" && slices.Contains(reasons, "counted") {
 				if isCounted, err := d.runner.isCountedByView(ctx, insert); err != nil {
 					return err

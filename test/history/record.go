@@ -147,6 +147,7 @@ type StatementKind string
 const (
 	DropPartition StatementKind = "drop partition"
 	DropColumn    StatementKind = "drop column"
+	DeleteUser    StatementKind = "delete"
 	ScriptStep    StatementKind = "script step"
 	LoadBackup    StatementKind = "load backup"
 	Restore       StatementKind = "restore"
@@ -161,12 +162,13 @@ type Statement struct {
 	Table     string
 	Partition uint32 `json:",omitempty"`
 	Column    string `json:",omitempty"`
+	User      uint64 `json:",omitempty"`
 	Text      string
 }
 
 // isDefinition reports whether the statement is DDL, which the catalog orders.
 func (s Statement) isDefinition() bool {
-	return slices.Contains([]StatementKind{DropPartition, DropColumn, ScriptStep, Definition}, s.Kind) && !strings.HasPrefix(s.Text, "INSERT")
+	return slices.Contains([]StatementKind{DropPartition, DropColumn, DeleteUser, ScriptStep, Definition}, s.Kind) && !strings.HasPrefix(s.Text, "INSERT")
 }
 
 // isPending reports whether the reply says that the catalog has the statement, and that some shards have yet to log it.
@@ -254,6 +256,11 @@ type History struct {
 	GrowthReads    []ViewRead
 	Faults         []Fault
 	DataLossFaults []DataLossFault
+	// DeletableInserts and DeletableReads concern the table that receives deletes.
+	DeletableInserts []ViewInsert
+	DeletableReads   []DeletableRead
+	// UnfilteredBatches has the deletable batches that salvage held for the reason "deleted", and that the operator has replayed.
+	UnfilteredBatches []uint64
 	// RegistryOutages covers every time at which the registry can be damaged, or unreachable for a node.
 	RegistryOutages []Interval
 	ForcedRestores  []ForcedRestore
@@ -276,7 +283,9 @@ func (h *History) Save(path string) error {
 		encodeLines(encoder, "stream_answer", h.StreamAnswers), encodeLines(encoder, "stream_read", h.StreamReads),
 		encodeLines(encoder, "kafka_batch", h.KafkaBatches), encodeLines(encoder, "kafka_read", h.KafkaReads),
 		encodeLines(encoder, "growth_insert", h.GrowthInserts), encodeLines(encoder, "growth_read", h.GrowthReads),
-		encodeLines(encoder, "view_insert", h.ViewInserts), encodeLines(encoder, "view_read", h.ViewReads), compressor.Close(), file.Close())
+		encodeLines(encoder, "view_insert", h.ViewInserts), encodeLines(encoder, "view_read", h.ViewReads),
+		encodeLines(encoder, "deletable_insert", h.DeletableInserts), encodeLines(encoder, "deletable_read", h.DeletableReads),
+		encodeLines(encoder, "unfiltered_batch", h.UnfilteredBatches), compressor.Close(), file.Close())
 }
 
 func encodeLines[T any](encoder *json.Encoder, key string, values []T) error {
@@ -367,5 +376,6 @@ func (r *recorder) copyHistory() *History {
 	history.DataLossFaults, history.RegistryOutages = slices.Clone(history.DataLossFaults), slices.Clone(history.RegistryOutages)
 	history.KafkaBatches = slices.Clone(history.KafkaBatches)
 	history.StreamAnswers, history.ViewInserts = slices.Clone(history.StreamAnswers), slices.Clone(history.ViewInserts)
+	history.DeletableInserts = slices.Clone(history.DeletableInserts)
 	return &history
 }

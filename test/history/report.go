@@ -71,6 +71,17 @@ func (r *Report) CountEvents() map[string]int {
 	for _, insert := range r.History.ViewInserts {
 		countReply("view insert", insert.Operation)
 	}
+	for _, insert := range r.History.DeletableInserts {
+		countReply("deletable insert", insert.Operation)
+	}
+	for _, read := range r.History.DeletableReads {
+		countReply("deletable read", read.Operation)
+		deletedCount := 0
+		for _, rows := range read.Rows {
+			deletedCount += int(rows.PermanentCount - rows.DeletableCount)
+		}
+		counts["final: deleted rows"] = max(counts["final: deleted rows"], deletedCount)
+	}
 	for _, read := range r.History.ViewReads {
 		countReply("view read", read.Operation)
 		counts["final: view batches"] = max(counts["final: view batches"], len(read.Exact))

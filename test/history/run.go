@@ -64,9 +64,10 @@ type runner struct {
 	// dataLossMutex is locked during a disaster. A client step that depends on saved rows needs a read lock.
 	dataLossMutex sync.RWMutex
 	// definitionMutex is locked while --abandon-ddl would give up new DDL. DDL on the permanent tables needs a read lock.
-	definitionMutex sync.RWMutex
-	viewBatchCount  atomic.Uint64
-	isRecovering    atomic.Bool
+	definitionMutex     sync.RWMutex
+	deletableBatchCount atomic.Uint64
+	viewBatchCount      atomic.Uint64
+	isRecovering        atomic.Bool
 	// sparesRegistry is true in the rounds in which no read may be stale. It changes only while no fault is active.
 	sparesRegistry bool
 }
@@ -153,6 +154,9 @@ func (r *runner) createTables(ctx context.Context) error {
 	}
 	if r.hasStreams() {
 		statements = append(statements, "CREATE TABLE IF NOT EXISTS "+r.getStreamTable()+" "+streamDefinition)
+	}
+	if r.hasDeletes() {
+		statements = append(statements, "CREATE TABLE IF NOT EXISTS "+r.getDeleteTable()+" "+deleteTableDefinition)
 	}
 	if r.kafka != nil {
 		statements = append(statements, r.kafka.listDefinitions()...)

@@ -42,6 +42,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			if test.restoreMode == config.RestoreAuto && report.CountEvents()["final: growth batches"] == 0 {
 				t.Error("the run has no batch in its growing tables")
 			}
+			if test.restoreMode == config.RestoreAuto && report.CountEvents()["final: deleted rows"] == 0 {
+				t.Error("the run has deleted no row")
+			}
 		})
 	}
 }

@@ -130,6 +130,13 @@ func (r *runner) runClients(ctx context.Context) {
 			_ = r.dropViewPartitions(ctx, chooseItem(random, r.nodes)) // Check judges the reply.
 		}))
 	}
+	if r.hasDeletes() {
+		startClients(1, 16, 150*time.Millisecond, r.insertDeletableBatch)
+		startClients(1, 4, 500*time.Millisecond, r.readRecentDeletableRows)
+		startClients(1, 2, 3*time.Second, skipWhileLocked(&r.definitionMutex, func(ctx context.Context, random *rand.Rand) {
+			_ = r.deleteUser(ctx, random) // Check judges the reply.
+		}))
+	}
 	group.Wait()
 }
 
