@@ -10,7 +10,7 @@ their time. [Performance](../docs/performance.md) has the current ones, and [the
 | etcd | [Starting and repairing members](coordinator-start.md), [the size of its database](registry-size.md), [recognizing a snapshot restore](etcd-lineage.md) |
 | Inserts | [Where a part is built](insert-forwarding.md), [streams and random IDs](streams.md), [relaying a backfill, and flow control](insert-relay.md), [the insert queue](insert-queue.md), [the content hash](content-hash.md), [the digests of a token](token-digests.md), [the identity of an insert](insert-identity.md), [admission](insert-admission.md), [the fixed cost](insert-fixed-cost.md), [staging files](staging-files.md), [large inserts](large-inserts.md), [a model of placement](placement-model.md), [the edge of the window](window-edge.md), [fallback tokens](fallback-token-origin.md), [the packages of identity](identity-packages.md), [deduplication by content behind one type](content-identity-package.md), [partial batches and held inserts](partial-batches.md), [the Kafka engine](kafka.md) |
 | Input formats | [Decoding speed](format-decoding.md), [untrusted and untidy input](format-untrusted-input.md), [when a layout is guessed](layout-guessing.md), [ambiguous input](ambiguous-input.md) |
-| Parts and merges | [Column encodings](column-encodings.md), [building and merging](part-merging.md), [merge selection](merge-selection.md), [late rows](late-rows.md), [which replica merges](merge-placement.md), [when a part expires](part-expiry.md), [vector kernels and the tiled merge](kernel-port.md) |
+| Parts and merges | [Column encodings](column-encodings.md), [building and merging](part-merging.md), [merge selection](merge-selection.md), [late rows](late-rows.md), [which replica merges](merge-placement.md), [when a part expires](part-expiry.md), [deleting rows](row-deletes.md), [vector kernels and the tiled merge](kernel-port.md) |
 | Queries | [The parser](sql-parser.md), [clauses that were misread](ignored-clauses.md), [finding wrong answers](sql-conformance.md), [the expression graph](expression-graph.md), [kernels](expression-kernels.md), [expression memory and cancellation](expression-memory.md), [stale reads](stale-reads.md), [execution](query-execution.md), [aggregation memory](aggregation-memory.md), [spilling](query-spilling.md), [the exchange](query-exchange.md), [waiting for memory](query-memory-wait.md), [wide queries](wide-queries.md), [approximate aggregates](approximate-aggregates.md), [columns above 4 GiB](offset-overflow.md), [failover](query-failover.md), [progress over HTTP](http-progress.md), [matching ClickHouse's accidents](answers-of-clickhouse.md), [windows, grouping sets and JSON](query-port.md), [views, dictionaries and time zones](report-features.md) |
 | Rollups | [Projections](projections.md), [materialized views and the aggregating engines](materialized-views.md) |
 | Upgrades | [A cluster format version](rolling-upgrades.md), [the barrier for old records](upgrade-barrier.md), [old formats in one place](old-formats.md) |

@@ -172,7 +172,7 @@ func TestTTLDropsOnlyWhollyExpiredParts(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{})
 	node := f.Nodes[0]
-	f.query(node, "CREATE TABLE expiring (id UInt8, time DateTime) ENGINE = MergeTree ORDER BY id TTL time + INTERVAL 1 DAY")
+	f.query(node, "CREATE TABLE expiring (id UInt8, time DateTime) ENGINE = MergeTree ORDER BY id TTL time + INTERVAL 1 DAY SETTINGS ttl_only_drop_parts = 1")
 	f.query(node, "SYSTEM STOP MERGES expiring PARTITION ID 'all'")
 	const expired, current = "'2001-01-01 00:00:00'", "'2101-01-01 00:00:00'"
 	for _, values := range []string{"(1, " + expired + "), (2, " + expired + ")", "(3, " + expired + "), (4, " + current + ")", "(5, " + current + ")", "(6, " + expired + ")"} {

@@ -120,3 +120,41 @@ SELECT toString(toDateTime(1803859200)) SETTINGS session_timezone = 'America/New
 -- expected:
 --   2027-02-28 19:00:00
 DROP DATABASE models;
+
+-- section: erasure
+-- An erasure request removes one person from every partition. A late retry must not bring the rows back.
+DROP DATABASE IF EXISTS erasure;
+CREATE DATABASE erasure;
+CREATE TABLE erasure.events (day Date, user_id UInt64, email String) ENGINE = MergeTree PARTITION BY day ORDER BY user_id
+SETTINGS non_replicated_deduplication_window = 100;
+INSERT INTO erasure.events SETTINGS insert_deduplication_token = 'first' VALUES
+    ('2027-03-01', 1, 'one@mail.example'), ('2027-03-01', 2, 'two@mail.example'), ('2027-03-02', 1, 'one@mail.example'), ('2027-03-02', 3, '');
+DELETE FROM erasure.events WHERE user_id = 1;
+INSERT INTO erasure.events SETTINGS insert_deduplication_token = 'first' VALUES
+    ('2027-03-01', 1, 'one@mail.example'), ('2027-03-01', 2, 'two@mail.example'), ('2027-03-02', 1, 'one@mail.example'), ('2027-03-02', 3, '');
+SELECT day, user_id FROM erasure.events ORDER BY ALL;
+-- expected:
+--   2027-03-01	2
+--   2027-03-02	3
+ALTER TABLE erasure.events DELETE WHERE user_id IN (3, 99) SETTINGS mutations_sync = 2;
+SELECT day, user_id FROM erasure.events ORDER BY ALL;
+-- expected:
+--   2027-03-01	2
+-- The auditor asks whether it has finished.
+SELECT count() > 0, countIf(NOT is_done) FROM system.mutations WHERE database = 'erasure';
+-- expected:
+--   1	0
+DROP DATABASE erasure;
+
+-- section: retention
+-- Rows without consent expire first.
+DROP DATABASE IF EXISTS lifecycle;
+CREATE DATABASE lifecycle;
+CREATE TABLE lifecycle.events (event_time DateTime, event_id UInt64, retention_days UInt16) ENGINE = MergeTree
+PARTITION BY toDate(event_time) ORDER BY event_id TTL event_time + toIntervalDay(retention_days);
+INSERT INTO lifecycle.events VALUES (now() - INTERVAL 40 DAY, 1, 30), (now() - INTERVAL 40 DAY, 2, 400);
+OPTIMIZE TABLE lifecycle.events FINAL;
+SELECT event_id FROM lifecycle.events ORDER BY event_id;
+-- expected:
+--   2
+DROP DATABASE lifecycle;

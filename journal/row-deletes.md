@@ -1,0 +1,56 @@
+# Deleting rows
+
+[Deletes](../docs/deletes.md) has the behavior and the rules. Three requirements conflict:
+
+- No retry, rollback, salvage or backup may bring a row back. That asks for a record that is kept forever.
+- The erased value must leave the cluster. The record cannot be the condition, then.
+- A nightly delete must slow no scan, and a table without deletes must pay nothing.
+
+## What a delete is
+
+| Option | Result |
+| --- | --- |
+| Each shard's log replaces the parts that have a match | A fork loses that entry, and salvage then replays rows that the shard has never seen. Every restore rule would need a case for it. |
+| A bitmap of deleted rows for each part | Replicas merge independently and have other row orders, and a file that returns later has no bitmap. |
+| **A catalog entry with a table version, as for a drop** | The catalog cannot fork silently, and every insert already has a version. The logs, the digests and the fork rules do not change. |
+
+So the rows of an insert are a function of the insert and the catalog, and any replica can compute them at any time. One rule follows: a file has an applied version,
+and whatever reads its rows applies the later deletes or refuses. Scans, merges, salvage, backups and the extraction of an insert all open files through that check.
+
+## Where the condition is
+
+| Option | Result |
+| --- | --- |
+| In the entry | Stays in every journal, snapshot and backup of etcd. |
+| Keyed hashes of its constants | Works only for equality, and a user ID has so few bits that the hash is the value. |
+| Encrypted, with a key that is erased | The key needs the same file and the same erasure, and a list of 100,000 IDs would stay in the catalog. |
+| **A file on the replicas, with its salted hash in the entry** | An entry has a fixed size. The file needs its own copies before the entry, and a fetch. |
+
+Once the condition is erased, a file from before the delete cannot be judged. Keeping every condition for that case would defeat the erasure, and rewriting backups
+would change files that an operator copies elsewhere. So a node keeps a condition for as long as one of its own backups or held files needs it, `system.mutations` names
+those files, and a file that arrives later is refused until the operator accepts it.
+
+## How a file says what it has applied
+
+| Option | Result |
+| --- | --- |
+| One version for each replica and table | Wrong for each file that is fetched, salvaged or copied back later. |
+| In the footer | Rewrites every file of the table for each delete. |
+| **A suffix of the name** | An unaffected file needs one hard link. The version travels with the file, also into a backup. |
+
+## TTL
+
+Removing expired rows in local merges would make replicas differ for hours, so that a count could rise from one query to the next, and a merge would change the rows
+of a projection. An expiry is therefore a delete whose condition is the TTL at an agreed time. That costs two catalog entries, so `merge_with_ttl_timeout` has a minimum.
+
+A projection's cached states are keyed by the parts that they cover. The key now includes their deleted rows, so only the partitions with a match are computed again.
+
+## What was wrong at first
+
+The rule was in the simulator, with drops, forks and wipes, before it had I/O.
+
+| Assumption | Counterexample | Now |
+| --- | --- | --- |
+| A replica can fetch any copy of a part | If the only copy preceded an erased condition, two replicas fetched it from each other and set it aside without end. | The sender checks the applied version. |
+| A salvage that cannot judge a file has nothing to replay | Another replica deleted the same file meanwhile, as already handled. | `replay.CanJudge` holds it. |
+| A rewritten part has no trace of the deleted rows | The dictionary of a `LowCardinality` column kept their strings. | The encoder writes only the entries in use. |
