@@ -47,7 +47,9 @@ var conditionMethod = peer.NewMethod[conditionRequest, []byte]("replica.conditio
 type conditionCache struct {
 	files    conditionstore.Store
 	compiled sync.Map // conditionKey to part.RowCondition.
-	loads    singleflight.Group
+	// erased has the conditionKey of each condition that no replica of the shard had. Without it, each old file would ask them for each one.
+	erased sync.Map
+	loads  singleflight.Group
 }
 
 type conditionKey struct {
@@ -136,10 +138,10 @@ func (g *group) createSelectedDeletes(table *schema.Table, isSelected func(schem
 }
 
 func (g *group) loadCondition(ctx context.Context, table *schema.Table, d schema.Delete) (part.RowCondition, error) {
-	if slices.ContainsFunc(d.ColumnIDs, func(id schema.ColumnID) bool { return table.FindColumnByID(id) == nil }) {
+	key := conditionKey{d.Version, d.ConditionID}
+	if _, isErased := g.conditions.erased.Load(key); isErased || slices.ContainsFunc(d.ColumnIDs, func(id schema.ColumnID) bool { return table.FindColumnByID(id) == nil }) {
 		return nil, deletion.ErrConditionErased
 	}
-	key := conditionKey{d.Version, d.ConditionID}
 	if cached, isCached := g.conditions.compiled.Load(key); isCached {
 		return cached.(part.RowCondition), nil
 	}
@@ -157,6 +159,8 @@ func (g *group) loadCondition(ctx context.Context, table *schema.Table, d schema
 		})
 		if err == nil {
 			g.conditions.compiled.Store(key, condition)
+		} else if errors.Is(err, deletion.ErrConditionErased) {
+			g.conditions.erased.Store(key, nil)
 		}
 		return condition, err
 	}):
