@@ -54,4 +54,5 @@ The rule was in the simulator, with drops, forks and wipes, before it had I/O.
 | A replica can fetch any copy of a part | If the only copy preceded an erased condition, two replicas fetched it from each other and set it aside without end. | The sender checks the applied version. |
 | A salvage that cannot judge a file has nothing to replay | Another replica deleted the same file meanwhile, as already handled. | `replay.CanJudge` holds it. |
 | An erased condition is rare enough to ask the other replicas each time | In the history check, an old disk with 50 files returned after 40 deletes. Its salvage made 4,000 calls in each pass, and never ended before the next delete. | The answer is kept. |
+| A queued insert needs only the deletes at its delivery | Its retry can reach the home first, after the delete, and is then a later insert. | `DELETE` first waits for the queues. |
 | A rewritten part has no trace of the deleted rows | The dictionary of a `LowCardinality` column kept their strings. | The encoder writes only the entries in use. |

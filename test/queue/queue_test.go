@@ -123,24 +123,43 @@ func TestViewCountsQueuedInsertOnce(t *testing.T) {
 	f.requireResult(selectBatches, "earlier\t[2]\nnew\t[4]")
 }
 
-func TestDeleteRemovesQueuedRows(t *testing.T) {
+// Otherwise a retry could reach the home between the DELETE and the delivery.
+func TestDeleteWaitsForQueuedRows(t *testing.T) {
 	f := startFixture(t, localcluster.Options{})
+	const statement = "DELETE FROM events WHERE batch = 'wholly' OR id = 1"
 	f.killHome()
 	f.enqueue("partly", 1, 2, 3, 4)
 	f.enqueue("wholly", 5, 6)
-	// Two replicas store the conditions, but one with an empty disk completes no quorum.
+	// Two replicas could store the condition, but one with an empty disk completes no quorum.
 	require.NoError(t, f.home[1].Erase())
 	f.startNodes(f.home[:2]...)
-	f.commitDDL("DELETE FROM events WHERE batch = 'wholly' OR id = 1")
-	f.commitDDL("DELETE FROM events IN PARTITION 0 WHERE id < 4")
-	f.enqueue("later", 1, 2)
+	f.requireError(client.Request{Query: statement, Settings: map[string]string{"distributed_ddl_task_timeout": "3"}}, errcode.TableIsReadOnly, "nothing was deleted")
 	f.startNodes(f.home[2])
-	f.requireResult(selectBatches, "later\t[1,2]\npartly\t[3,4]")
+	f.query(statement)
+	f.save("wholly", 5, 6)
+	f.requireResult(selectBatches, "partly\t[2,3,4]")
+}
+
+// An expiry does not wait for the queue, so the delivery applies it, as it does a DELETE that is concurrent with the insert.
+func TestDeliveryAppliesDeletes(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.query("ALTER TABLE events MODIFY TTL toDateTime(if(id IN (1, 2, 5, 6), 1000000000, 4000000000))")
+	f.killHome()
+	f.enqueue("partly", 1, 2, 3, 4)
+	f.enqueue("wholly", 5, 6)
+	f.query("INSERT INTO events SETTINGS insert_shard_id = 1, insert_deduplication_token = 'direct' VALUES ('direct', 1), ('direct', 3)")
+	for _, node := range f.Nodes[:3*(homeShard-1)] {
+		node.WaitForResult(t, "SELECT (SELECT count() FROM system.mutations), sum(pending_operations) FROM system.replicas", "1\t0")
+	}
+	f.enqueue("later", 1, 3)
+	f.startNodes(f.home...)
+	const expected = "direct\t[3]\nlater\t[1,3]\npartly\t[3,4]"
+	f.requireResult(selectBatches, expected)
 	f.node.WaitForResult(t, "SELECT min(is_done) FROM system.mutations", "1")
 	if !f.save("wholly", 5, 6).Duplicate {
 		t.Fatal("the retry of a deleted insert is no duplicate")
 	}
-	f.requireResult(selectBatches, "later\t[1,2]\npartly\t[3,4]")
+	f.requireResult(selectBatches, expected)
 }
 
 // A token whose former home is down is queued too, and the delivery looks for it there.

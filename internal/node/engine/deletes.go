@@ -102,6 +102,10 @@ func (x *execution) commitDelete(ctx context.Context, planned *ddl.DeleteRows, c
 	if err := x.checkShardCount(planned.Definition); err != nil {
 		return err
 	}
+	// A retry that overtook the delivery of an earlier insert would be stored as a later one, with all its rows.
+	if err := x.waitForQueue(ctx, planned.Definition, true); err != nil {
+		return errcode.New(errcode.TableIsReadOnly, "nothing was deleted: %v", err)
+	}
 	if planned.Delete.ConditionID, err = x.config.Host.StoreCondition(ctx, planned.Definition, condition); err != nil {
 		return err
 	}
