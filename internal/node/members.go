@@ -40,10 +40,6 @@ func (n *node) updateMembers() {
 	members, previous := membership.Resolve(n.members.listed, n.members.records), n.topology.ListShards()
 	members.Shards = append(members.Shards, previous[min(len(members.Shards), len(previous)):]...) // --abandon-ddl can give up a record.
 	own, _ := n.topology.FindNode(n.Name)
-	if members.IsRetired(own) {
-		successor, _ := members.FindNode(n.Name)
-		n.reportReplacement(fmt.Errorf("node %s at %s has been replaced by one at %s", n.Name, own.PeerAddress, successor.PeerAddress))
-	}
 	members.Shards[own.Shard-1][own.Replica] = own // Its listeners stay.
 	// A caller that sees a new shard must be able to call its nodes.
 	n.peerClient.UpdateAddresses(&topology.Topology{InitialShards: members.Shards})

@@ -304,11 +304,6 @@ func (n *node) assembleServices(budget memoryBudget) error {
 // startListeners binds the ports only after the start, so that until then a connection is refused at
 // once instead of timing out. HTTP comes last, because it answers the readiness check.
 func (n *node) startListeners() error {
-	select {
-	case err := <-n.failures: // Such as the replacement of this node, after which it must not register.
-		return err
-	default:
-	}
 	publicTLS, err := n.Cluster.LoadPublicTLS()
 	if err != nil {
 		return err

@@ -8,7 +8,7 @@ import (
 )
 
 // ListAbandonedFiles returns a path pattern for each table with saved values that only abandoned DDL describes.
-// isKnown reports whether the catalog has, or has dropped, a table.
+// isKnown reports whether the catalog has a table in this shard, or has dropped it.
 func (h *Host) ListAbandonedFiles(isKnown func(tableUUID string) bool) (patterns []string) {
 	hasFile := func(tableUUID, directory, prefix string) bool {
 		names, _ := h.config.FS.List(h.getPath(tablesDirectory, tableUUID, directory)) // A concurrent drop removes it.

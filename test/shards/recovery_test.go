@@ -1,6 +1,7 @@
 package shards
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -84,4 +85,29 @@ func TestSalvageHoldsMovedTokens(t *testing.T) {
 		f.insertRange("events", id, id+1, 1)
 	}
 	f.requireResult("SELECT count(), uniqExact(id) FROM events", "4\t2")
+}
+
+// The only disk of the first shard that is left has missed the added shard, whose nodes are down when the operator gives up DDL.
+func TestAbandonedGrowthKeepsAndReportsRows(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.keepClusterFile()
+	f.insertRange("events", 0, 20, 0)
+	f.waitUntilHealthy()
+	killNodes(f.Nodes[2])
+	f.GrowTo(t, 2)
+	f.query("ALTER TABLE events ADD SHARDS")
+	movedID := findMovedIDs(30, 1, 1, 2)[29]
+	f.insertRange("events", movedID, movedID+1, 0)
+	require.NoError(t, errors.Join(f.KillAllAndEraseCoordinators(), f.Nodes[0].Erase(), f.Nodes[1].Erase(), f.StartCoordinators(t.Context())))
+	f.startNodes(f.listReplicas(1)...)
+	f.waitForCommand("restore --assume-lost s1r1 --assume-lost s1r2 --abandon-ddl", 0, "")
+	f.requireInserts("events", 20)
+
+	f.startNodes(f.listReplicas(2)...)
+	f.waitForCommand("restore --abandon-ddl --address s2r1", 0, "")
+	f.waitForCommand("status", 2, "an added shard whose DDL was given up")
+	f.query("ALTER TABLE events ADD SHARDS")
+	f.insertRange("events", 0, 20, 20)
+	f.insertRange("events", movedID, movedID+1, 1)
+	f.waitUntilHealthy()
 }

@@ -10,7 +10,7 @@ import (
 // checkSender returns an error if the caller of a connection has been replaced by a node at another address.
 func (s *Server) checkSender(sender topology.Node) error {
 	members := s.config.Topology.GetMembers()
-	if !members.IsRetired(sender) {
+	if !members.IsRetired(sender) || sender.Name == s.config.NodeName {
 		return nil
 	}
 	successor, _ := members.FindNode(sender.Name)

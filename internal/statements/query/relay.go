@@ -74,6 +74,9 @@ func (r *fragmentRun) runRelay(ctx context.Context, emit func(*column.Block, []c
 	if err != nil {
 		return nil, err
 	}
+	if shardCount := x.config.Topology.GetShardCount(); slices.Max(r.fragment.RelayedShards) >= shardCount {
+		return nil, errcode.New(errcode.AllConnectionTriesFailed, "node %s knows only %d shards", x.node.Name, shardCount)
+	}
 	d.fragment.MaximumStateBytes, d.queueCheck = maximumRelayedStateBytes, &queueCheck{}
 	var mutex sync.Mutex
 	d.newConsumer = func() operator.Consumer {

@@ -131,7 +131,7 @@ func (h *Handler) buildFullReport(ctx context.Context) *nodeReport {
 	if catalog := h.config.Catalog; catalog.IsReady() {
 		report.AbandonedFiles = h.config.Host.ListAbandonedFiles(func(tableUUID string) bool {
 			state := catalog.GetState()
-			return state.FindTableByUUID(tableUUID) != nil || state.IsDropped(tableUUID)
+			return state.HasGroup(tableUUID, self.Shard) || state.IsDropped(tableUUID)
 		})
 	}
 	return report

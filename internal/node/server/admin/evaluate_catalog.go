@@ -96,7 +96,7 @@ func (e *evaluator) evaluateCatalogCopy(shardNumber int, node *NodeStatus) {
 		node.lowerState(StateRecovering)
 	}
 	if report := e.reports[node.Name]; report != nil && report.AbandonedFiles != nil {
-		problem.Description = "has saved values of a table or a column whose DDL was given up: " + strings.Join(report.AbandonedFiles, ", ")
+		problem.Description = "has saved values of a table, a column or an added shard whose DDL was given up: " + strings.Join(report.AbandonedFiles, ", ")
 		problem.Action = `No query returns them. Move the files out of the data directory once you have dealt with that; see "Catalog" in docs/runbook.md.`
 		e.addProblem(problem)
 	}
