@@ -23,7 +23,7 @@ func TestAddedShardConsumesPartitions(t *testing.T) {
 	f.GrowTo(t, 2)
 	sendToAll()
 	f.run("ALTER TABLE events ADD SHARDS")
-	f.waitFor("SELECT shard, count() FROM "+consumers+" GROUP BY shard ORDER BY shard", "1 2,2 2")
+	f.waitFor("SELECT shard, count() FROM "+consumers+" GROUP BY shard ORDER BY shard", "1 2, 2 2")
 	sendToAll()
 	events.waitForAllIDs()
 	f.Nodes[3].WaitForResult(t, "SELECT count() >= 200 FROM events SETTINGS read_scope = 'replica'", "1")
