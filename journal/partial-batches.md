@@ -39,7 +39,7 @@ By someone who had not written it.
 | `checkRecord` | **It hid the loss above.** It excused every offset of a replay, and of a history from part files. | The model tracks each consumed offset without its record. No answer may pass one, and none may remain, unless it is dropped or skipped. |
 | `isResent` | **Too wide.** It excused any batch that a fork had lost, also if `SKIP STREAM` kept its offsets from being sent, or a drop had removed the second copy. | Each record must be in another batch that no drop has removed. Otherwise salvage must have held the file. My first version missed a drop from before `--from-parts` (280118449). |
 | `mayLackProof` | **It hid a loss** (118151). A lost batch is detached, the producer sends it again, and a drop removes only that copy. The file, the last copy, was set aside as `superseded` without a report. | Such a file is held: as `detached`, and after a drop as `overlap`. The allowance no longer accepts `superseded`. |
-| `mayDoubleOffsets` | It excuses only offsets that `doubled_ranges` reports. | None |
+| `mayDoubleOffsets` | Justified after two forced restores, which one of 50,000 schedules reached: the rows are doubled, and `doubled_ranges` lists them. It also accepted a single `--from-parts` or `--abandon-ddl`, which no schedule needed. | It needs two forced restores. |
 | 5c8e214c | Sound. One scenario lowers its limit from 7 s to 5 s. The other keeps its 20 rounds and adds 20. Neither removes a check. | None |
 
 **112793 was a fault of the oracle.** A forced epoch had logged only its start when both of its disks were lost. The second forced restore adopted the first branch, which has
@@ -55,3 +55,5 @@ which batch had consumed the offsets. The file is held as `overlap`, and `status
 | The same, within one epoch | A file that was merged after an earlier `--from-parts` can mix branches. |
 | The boundaries of all adopted batches in the manifest | It would grow with every batch. |
 | A scan of all insert records before a replay | It is exact, but the other batch can return from a void too, so the leader needs another stored rule, and a view can have counted that batch. Not built. |
+
+Of the 50,000 stream schedules from seed 280100000, two failed: 280110602 and 280118449, both above. They completed 4,136 offsets of partial batches, and two saved batches stayed held.

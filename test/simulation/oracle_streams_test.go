@@ -262,7 +262,7 @@ func (w *world) checkStreams(endOffset uint64) {
 	}
 }
 
-// mayDoubleOffsets reports whether two catalogs, or two histories of one shard, have each taken writes after a fork.
+// mayDoubleOffsets reports whether the catalog or history of one forced restore can have replaced that of another.
 func (w *world) mayDoubleOffsets() bool {
-	return w.coverage["catalog fork"] > 0 || w.coverage["repeated fork"] > 0 || w.coverage["fork"] > 0 && w.coverage["rebuilt offsets"] > 0
+	return w.coverage["catalog fork"] > 0 && w.coverage["forced generation"] > 1 || w.coverage["repeated fork"] > 0
 }
