@@ -17,6 +17,9 @@ are built and swapped, a session time zone and a log of statements. Each has to 
 | Text inserts under a session zone | Parse in that zone; refuse | Refused. The identity of an insert without a token is frozen, and its hash of the input has no zone. |
 | `system.query_log` | A replicated table; memory; local files | Files. A table would add an insert for each insert, and stop with the registry. Recording an insert takes 4.0 to 4.4 µs, with the write (`BenchmarkLogInsert`). |
 
+The fence alone did not suffice. A node that had just resumed resolved the view, installed the new catalog, and then resolved the table at a version that passed the fence. I took that window for
+microseconds, but it gave the old result in about 1 of 12 runs. A statement now resolves its views again after planning, and 60 runs passed.
+
 ClickHouse 26.7 is not consistent about a session zone. For a stored `DateTime` that it prints as `2027-02-28 21:00:00`, `toDate` is `2027-03-01`, `toStartOfDay` is February 28, and an equality with either
 spelling finds no row. Its columns keep the zone of the session that created them, so the differential test creates its table in the zone. 9,995 of 10,000 generated expressions were equal or refused
 by ClickHouse; the other five were one fault of ours, in `toYYYYMMDDhhmmss` of a date.

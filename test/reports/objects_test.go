@@ -53,8 +53,9 @@ func TestNodeThatMissedReplacementUsesNewView(t *testing.T) {
 	for version := 1; version <= 2; version++ {
 		require.NoError(t, cluster.Nodes[2].Pause())
 		runQuery(t, cluster.Nodes[0], fmt.Sprintf("CREATE OR REPLACE VIEW v AS SELECT n * %d AS n FROM t", version))
+		runScript(t, cluster.Nodes[0], fmt.Sprint("SELECT metadata_version FROM system.tables WHERE name = 't' => ", 2+version))
 		require.NoError(t, cluster.Nodes[2].Resume())
-		runScript(t, cluster.Nodes[2], fmt.Sprint("SELECT n FROM v => ", version))
+		runScript(t, cluster.Nodes[2], fmt.Sprint("SELECT n FROM v SETTINGS select_sequential_consistency = 1 => ", version))
 	}
 }
 

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -169,6 +170,27 @@ func (x *execution) ResolveTable(ctx context.Context, name sql.TableName) (*sche
 	reads.referenceCount++
 	x.readsByUUID[table.UUID], x.tablesByName[name] = reads, table
 	return reads.definition, nil
+}
+
+// checkNamedQueries fails if the catalog has changed a view or a dictionary since it was resolved. The statement can have resolved the
+// tables of the earlier definition after that change, at versions that pass their read fences.
+func (x *execution) checkNamedQueries(ctx context.Context) error {
+	x.mutex.Lock()
+	tables := maps.Clone(x.tablesByName)
+	x.mutex.Unlock()
+	for name, table := range tables {
+		if table.NamedQuery == nil {
+			continue
+		}
+		current, err := x.config.Tables.Resolve(ctx, name.Database, name.Name)
+		if err != nil {
+			return err
+		}
+		if current.UUID != table.UUID {
+			return errcode.New(errcode.MetadataMismatch, "%s was replaced while the query was planned; retry the query", name)
+		}
+	}
+	return nil
 }
 
 // Collect implements plan.Host.

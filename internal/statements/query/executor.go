@@ -215,6 +215,9 @@ func (e *Executor) executeWithAnalysis(ctx context.Context, request Request, ana
 		options := plan.Options{ClusterName: e.config.Topology.ClusterName, Settings: request.Settings, Parameters: request.Parameters, Dictionaries: x}
 		options.CheckUnscopedRead, options.Archive, options.NeedsOnlyTypes = request.CheckUnscopedRead, request.Archive, request.needsOnlyTypes
 		statement, err := analyze(ctx, x, options)
+		if err == nil {
+			err = x.checkNamedQueries(ctx)
+		}
 		if err != nil {
 			return err
 		}
