@@ -11,6 +11,7 @@ var growthProfiles = []profile{
 	{name: "growth and repeated forks", wipe: true, emptyDisk: true, oldDisk: true, manyDisks: true, assumeLost: true},
 	{name: "growth and lost rows", corruptPart: true, loseRows: true},
 	{name: "growth and lost journals", wipe: true, loseJournals: true},
+	{name: "growth and deletes", hasDeletes: true, wipe: true, rollback: true, emptyDisk: true, manyDisks: true, assumeLost: true},
 }
 
 var requiredGrowthOccurrences = []string{
