@@ -122,7 +122,8 @@ func addNodes(command *cobra.Command, flags *memberFlags, hosts []string) error 
 	if err := flags.saveCluster(command, cluster, cluster.Nodes[nodeCount:]); err != nil {
 		return err
 	}
-	fmt.Fprintln(command.OutOrStdout(), "`lodestone cluster up` starts them itself. Once `lodestone status` lists them, run ALTER TABLE ... ADD SHARDS for each table.")
+	fmt.Fprintf(command.OutOrStdout(), "A running `lodestone cluster up` starts them itself. Once `lodestone status` lists them, run this for each table:\n"+
+		"  ALTER TABLE name ADD SHARDS TO %d\n", len(cluster.Nodes)/topology.ReplicaCount)
 	return nil
 }
 

@@ -92,7 +92,7 @@ func (f *fixture) requireInserts(table string, insertCount int) {
 func (f *fixture) countShardRows(shard int) string {
 	f.t.Helper()
 	request := client.Request{Query: "SELECT count() FROM events", Settings: map[string]string{"read_scope": "replica", "select_sequential_consistency": "1"}}
-	return f.listReplicas(shard)[0].MustExecuteWithRetries(f.t, request).Text()
+	return f.ListReplicas(shard)[0].MustExecuteWithRetries(f.t, request).Text()
 }
 
 // findMovedIDs returns the first count inserts whose tokens leave formerShard when a table grows from originalCount to shardCount shards.
@@ -104,24 +104,6 @@ func findMovedIDs(count, formerShard, originalCount, shardCount int) (ids []int)
 		}
 	}
 	return ids
-}
-
-func (f *fixture) listReplicas(shard int) []*clustertest.Node { return f.Nodes[3*(shard-1):][:3] }
-
-func killNodes(nodes ...*clustertest.Node) {
-	for _, node := range nodes {
-		node.Kill()
-	}
-}
-
-func (f *fixture) startNodes(nodes ...*clustertest.Node) {
-	f.t.Helper()
-	for _, node := range nodes {
-		require.NoError(f.t, node.Launch())
-	}
-	for _, node := range nodes {
-		require.NoError(f.t, node.Start(f.t.Context()))
-	}
 }
 
 func (f *fixture) wipeRegistry() {

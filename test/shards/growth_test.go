@@ -176,6 +176,8 @@ func TestDependentTablesFollowGrowth(t *testing.T) {
 	f.query("ALTER TABLE totals FREEZE WITH NAME 'archived'")
 	f.insertRange("events_all", 20, 40, 0)
 	f.GrowTo(t, 3)
+	f.requireError(client.Request{Query: "ALTER TABLE input ADD SHARDS"}, "use the target of its materialized view")
+	f.query("ALTER TABLE totals_view ADD SHARDS TO 2")
 	f.query("ALTER TABLE events_all ADD SHARDS")
 	f.requireResult("SELECT shard_count FROM system.tables WHERE name IN ('events', 'totals')", "3\n3")
 	f.insertRange("input", 0, 20, 20)
@@ -240,8 +242,16 @@ func TestBackupLoadsIntoGrownTable(t *testing.T) {
 	f.insertRange("events", 0, 10, 0)
 	f.requireError(client.Request{Query: "ALTER TABLE events ON CLUSTER main ATTACH BACKUP 'after' SETTINGS allow_non_empty_tables = 1"}, "the table has that retry")
 	f.requireInserts("events", 40)
-	f.listReplicas(2)[0].Query(t, "ALTER TABLE events UNFREEZE WITH NAME 'after'")
-	f.listReplicas(2)[1].Query(t, "ALTER TABLE events UNFREEZE WITH NAME 'after'")
-	f.listReplicas(2)[2].Query(t, "ALTER TABLE events UNFREEZE WITH NAME 'after'")
+	for _, node := range f.ListReplicas(2) {
+		node.MustExecuteWithRetries(t, client.Request{Query: "ALTER TABLE events UNFREEZE WITH NAME 'after'"})
+	}
 	f.requireError(client.Request{Query: "ALTER TABLE events ON CLUSTER main ATTACH BACKUP 'after'"}, "of this table in shard 2")
+}
+
+// No table has told the new nodes how many shards the others know.
+func TestShardJoinsClusterWithoutTables(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{NodeCores: 2})
+	cluster.GrowTo(t, 2)
+	cluster.Nodes[0].MustExecuteWithRetries(t, client.Request{Query: createEvents})
+	cluster.Nodes[1].WaitForResult(t, "SELECT shard_count FROM system.tables WHERE name = 'events'", "2")
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
@@ -19,7 +20,7 @@ func TestAddedShardSurvivesRollbackWipeAndColdStart(t *testing.T) {
 	f.waitUntilHealthy()
 	snapshotPath := filepath.Join(t.TempDir(), "snapshot")
 	require.NoError(t, f.SaveSnapshot(t.Context(), snapshotPath))
-	killNodes(f.Nodes[2])
+	clustertest.KillNodes(f.Nodes[2])
 
 	f.waitForCommand("add-nodes --nodes 127.0.0.1@a,127.0.0.1@a,127.0.0.1@b", 1, "zone a has 2 of 3 nodes")
 	f.waitForCommand("add-nodes --nodes 127.0.0.1,127.0.0.1,127.0.0.1", 1, "zone: is required")
@@ -30,7 +31,7 @@ func TestAddedShardSurvivesRollbackWipeAndColdStart(t *testing.T) {
 	f.query("ALTER TABLE events ADD SHARDS")
 	f.insertRange("events", 0, 40, 20)
 
-	f.startNodes(f.Nodes[2])
+	clustertest.StartNodes(t, f.Nodes[2])
 	f.node = f.Nodes[2]
 	f.insertRange("events", 0, 60, 40)
 	f.waitUntilHealthy()
@@ -52,7 +53,7 @@ func TestTableDoesNotGrowIntoDeadShard(t *testing.T) {
 	t.Parallel() // It mostly waits for a timeout.
 	f := startFixture(t, localcluster.Options{Shards: 3})
 	f.GrowTo(t, 4)
-	killNodes(f.listReplicas(4)[1:]...)
+	clustertest.KillNodes(f.ListReplicas(4)[1:]...)
 	f.requireError(client.Request{Query: "ALTER TABLE events ADD SHARDS"}, "fewer than two nodes answer in shard 4")
 	f.requireResult("SELECT shard_count FROM system.tables WHERE name = 'events'", "3")
 }
@@ -60,21 +61,21 @@ func TestTableDoesNotGrowIntoDeadShard(t *testing.T) {
 // A fork loses two inserts whose tokens then move. The client repeats one of them, and the disk that has both returns.
 func TestSalvageHoldsMovedTokens(t *testing.T) {
 	f := startFixture(t, localcluster.Options{Shards: 3})
-	replicas, ids := f.listReplicas(3), findMovedIDs(2, 3, 3, 4)
+	replicas, ids := f.ListReplicas(3), findMovedIDs(2, 3, 3, 4)
 	f.waitUntilHealthy()
-	killNodes(replicas[2])
+	clustertest.KillNodes(replicas[2])
 	for _, id := range ids {
 		f.insertRange("events", id, id+1, 0)
 	}
 	f.GrowTo(t, 4)
 	f.query("ALTER TABLE events ADD SHARDS")
-	killNodes(replicas[:2]...)
+	clustertest.KillNodes(replicas[:2]...)
 	require.NoError(t, replicas[1].Erase())
 	f.wipeRegistry()
-	f.startNodes(replicas[1:]...)
+	clustertest.StartNodes(t, replicas[1:]...)
 	f.waitForCommand("restore --assume-lost s3r1", 0, "")
 	f.insertRange("events", ids[0], ids[0]+1, 0)
-	f.startNodes(replicas[0])
+	clustertest.StartNodes(t, replicas[0])
 	f.waitForCommand("salvage list --token "+buildInsert("", ids[1]).Token, 2, "moved")
 	f.requireResult("SELECT count() FROM events", "2")
 
@@ -93,17 +94,17 @@ func TestAbandonedGrowthKeepsAndReportsRows(t *testing.T) {
 	f.keepClusterFile()
 	f.insertRange("events", 0, 20, 0)
 	f.waitUntilHealthy()
-	killNodes(f.Nodes[2])
+	clustertest.KillNodes(f.Nodes[2])
 	f.GrowTo(t, 2)
 	f.query("ALTER TABLE events ADD SHARDS")
 	movedID := findMovedIDs(30, 1, 1, 2)[29]
 	f.insertRange("events", movedID, movedID+1, 0)
 	require.NoError(t, errors.Join(f.KillAllAndEraseCoordinators(), f.Nodes[0].Erase(), f.Nodes[1].Erase(), f.StartCoordinators(t.Context())))
-	f.startNodes(f.listReplicas(1)...)
+	clustertest.StartNodes(t, f.ListReplicas(1)...)
 	f.waitForCommand("restore --assume-lost s1r1 --assume-lost s1r2 --abandon-ddl", 0, "")
 	f.requireInserts("events", 20)
 
-	f.startNodes(f.listReplicas(2)...)
+	clustertest.StartNodes(t, f.ListReplicas(2)...)
 	f.waitForCommand("restore --abandon-ddl --address s2r1", 0, "")
 	f.waitForCommand("status", 2, "an added shard whose DDL was given up")
 	f.query("ALTER TABLE events ADD SHARDS")

@@ -49,12 +49,12 @@ func TestReplacedNodeCannotReturn(t *testing.T) {
 	replaced, port := f.Nodes[1], f.reservePorts(3)
 	command := fmt.Sprint("replace-node --name s1r2 --host 127.0.0.1 --base-port ", port)
 	f.waitForCommand(command, 1, "it still runs")
-	killNodes(f.Nodes[5])
+	clustertest.KillNodes(f.Nodes[5])
 	require.NoError(t, replaced.Pause())
 	f.waitForCommand(command, 0, "expects s1r2")
 	f.waitForCommand(command, 0, "already expects s1r2")
 	successor := f.startSuccessor("s1r2", port)
-	f.startNodes(f.Nodes[5])
+	clustertest.StartNodes(t, f.Nodes[5])
 	f.waitUntilHealthy()
 	f.insertRange("events", 0, 40, 20)
 
@@ -71,7 +71,7 @@ func TestReplacedNodeCannotReturn(t *testing.T) {
 	require.NoError(t, successor.Start(t.Context()))
 	waitForExit()
 	f.waitUntilHealthy()
-	killNodes(f.Nodes[2]) // The successor is now part of every quorum of its shard, and of the catalog.
+	clustertest.KillNodes(f.Nodes[2]) // The successor is now part of every quorum of its shard, and of the catalog.
 	f.insertRange("events", 0, 60, 40)
 	f.query("ALTER TABLE events ADD COLUMN added UInt8")
 	f.requireInserts("events", 60)
@@ -81,10 +81,10 @@ func TestNodeIsNotReplacedWhileItsDiskCanBeNeeded(t *testing.T) {
 	t.Parallel() // It mostly waits for a timeout.
 	f := startFixture(t, localcluster.Options{Shards: 3})
 	f.waitUntilHealthy()
-	replicas := f.listReplicas(3)
-	killNodes(replicas[:2]...)
+	replicas := f.ListReplicas(3)
+	clustertest.KillNodes(replicas[:2]...)
 	f.wipeRegistry()
-	f.startNodes(replicas[1])
+	clustertest.StartNodes(t, replicas[1])
 	command := fmt.Sprint("replace-node --name s3r1 --host 127.0.0.1 --base-port ", f.reservePorts(3))
 	f.waitForCommand(command, 1, "its disk can still be needed")
 	f.waitForCommand("restore --assume-lost s3r1", 0, "")

@@ -20,6 +20,7 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
 
 const (
@@ -134,6 +135,29 @@ func Start(t testing.TB, options localcluster.Options) *Cluster {
 		}
 	})
 	return cluster
+}
+
+// ListReplicas returns the three nodes of shard, which counts from 1.
+func (c *Cluster) ListReplicas(shard int) []*Node {
+	return c.Nodes[topology.ReplicaCount*(shard-1):][:topology.ReplicaCount]
+}
+
+// KillNodes ends each of nodes with SIGKILL.
+func KillNodes(nodes ...*Node) {
+	for _, node := range nodes {
+		node.Kill()
+	}
+}
+
+// StartNodes launches all of nodes, and then waits until each is ready.
+func StartNodes(t testing.TB, nodes ...*Node) {
+	t.Helper()
+	for _, node := range nodes {
+		require.NoError(t, node.Launch())
+	}
+	for _, node := range nodes {
+		require.NoError(t, node.Start(t.Context()))
+	}
 }
 
 // connectNodes appends the nodes that c.Nodes lacks.

@@ -24,7 +24,7 @@ func (c *Catalog) JoinCluster(ctx context.Context) {
 	if c.node.Shard == 1 || c.node.Replica != 0 {
 		return
 	}
-	reportedCount := 0 // The shard count of a node of shard 1, or 0.
+	reportedCount := 0 // The result of readFirstShardCount.
 	for attempt := 0; c.sleepWithJitter(ctx, joinInterval); attempt++ {
 		state := c.GetState()
 		if c.firstConfirmed.Load() == nil || c.config.FormatVersion.Get() < clusterformat.Version4 ||
@@ -34,7 +34,7 @@ func (c *Catalog) JoinCluster(ctx context.Context) {
 		knownCount := state.UsedShardCount
 		if knownCount == 0 || !c.hasTables { // The first table records no shard, and a node with a larger file can have created it.
 			if reportedCount < c.node.Shard {
-				reportedCount = c.readShardCount(ctx, c.config.Topology.GetReplicas(1)[attempt%topology.ReplicaCount].Name)
+				reportedCount = c.readFirstShardCount(ctx)
 			}
 			if knownCount == 0 || reportedCount < knownCount {
 				knownCount = reportedCount
@@ -46,6 +46,19 @@ func (c *Catalog) JoinCluster(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// readFirstShardCount returns the number of shards that two nodes of shard 1 know, or 0.
+func (c *Catalog) readFirstShardCount(ctx context.Context) int {
+	var counts []int
+	for _, node := range c.config.Topology.GetReplicas(1) {
+		count := c.readShardCount(ctx, node.Name)
+		if count != 0 && slices.Contains(counts, count) {
+			return count
+		}
+		counts = append(counts, count)
+	}
+	return 0
 }
 
 // readShardCount returns the number of shards that a node knows, or 0 if it does not answer.

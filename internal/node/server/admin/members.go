@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -80,12 +81,16 @@ func (h *Handler) changeMembers(ctx context.Context, request MembersRequest) err
 
 // checkSuccessor accepts a successor that equals present, so that the command can be repeated.
 func checkSuccessor(nodes []topology.Node, present, successor topology.Node) error {
+	isInvalid := func(address string) bool {
+		_, _, err := net.SplitHostPort(address)
+		return err != nil
+	}
 	isOtherNode := func(node topology.Node) bool { return node.PeerAddress == successor.PeerAddress && node != successor }
 	switch index := slices.IndexFunc(nodes, isOtherNode); {
 	case present.Name == "" || present.Shard != successor.Shard || present.Replica != successor.Replica:
 		return errcode.New(errcode.BadArguments, "the cluster has no node %q as replica %d of shard %d", successor.Name, successor.Replica+1, successor.Shard)
-	case successor.PeerAddress == "" || successor.HTTPAddress == "" || successor.NativeAddress == "":
-		return errcode.New(errcode.BadArguments, "the successor of %s lacks an address", present.Name)
+	case slices.ContainsFunc([]string{successor.PeerAddress, successor.HTTPAddress, successor.NativeAddress}, isInvalid):
+		return errcode.New(errcode.BadArguments, "the successor of %s needs three addresses of the form HOST:PORT", present.Name)
 	case index >= 0:
 		return errcode.New(errcode.BadArguments, "node %s has the peer address %s already", nodes[index].Name, successor.PeerAddress)
 	}

@@ -361,6 +361,9 @@ var partitionOperations = map[sql.AlterKind]manifest.Operation{
 
 func (p *planner) alterTable(statement *sql.AlterTable) error {
 	name := Qualify(statement.Table, p.Database)
+	if sql.HasAddShards(statement.Commands) {
+		return p.addShards(name, statement.Commands)
+	}
 	if statement.Commands[0].Kind == sql.ModifyQuery {
 		return p.modifyViewQuery(name, statement.Commands)
 	}
@@ -370,9 +373,6 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 	stored, err := p.state.Resolve(name)
 	if err := cmp.Or(p.refuseViewChange("ALTER", name), err); err != nil {
 		return err
-	}
-	if sql.HasAddShards(statement.Commands) {
-		return p.addShards(stored, statement.Commands)
 	}
 	table := p.editTable(stored.UUID)
 	if statement.Commands[0].Kind.IsForStreams() {

@@ -43,7 +43,11 @@ func (s *State) ListLinkedTables(table *schema.Table) []*schema.Table {
 }
 
 // addShards plans ADD SHARDS. A repeat changes nothing, and waits for what the first attempt left pending.
-func (p *planner) addShards(stored *schema.Table, commands []sql.AlterCommand) error {
+func (p *planner) addShards(name sql.TableName, commands []sql.AlterCommand) error {
+	stored, err := p.state.Resolve(name)
+	if err != nil {
+		return err
+	}
 	shardCount, err := GetAddedShardCount(stored, commands, p.ShardCount)
 	if err := cmp.Or(p.FormatVersion.Get().Require(clusterformat.Version4, string(sql.AddShards)), err); err != nil {
 		return err
