@@ -52,3 +52,26 @@ partition, gave 14; a sixteenth gave 15, because pruning then dominates. The res
 Choosing by the estimated granules on each replica would remove it, and is not built. A range of whole minutes does not read the rows.
 
 Reach is no faster from per-minute states while few users repeat within a minute, because `uniq` keeps a hash for each of them.
+
+## Dashboards of one campaign
+
+The drill's panel is a campaign's minutes up to the present second, and campaigns are drawn by their share of the rows. The figures are the CPU time of a query on one
+shard with 30,000 parts and 14 million rows of today. The machine was so busy that they are about twice those of an idle one; a query that reads nothing took 5 ms.
+
+| Change | 20 minutes | A day of whole hours | 30 whole days |
+| --- | --- | --- | --- |
+| The rows, without a projection | 34 ms | 49 ms | 680 ms |
+| A projection with `uniq` | 42 ms | 48 ms | 80 ms |
+| `uniqHLL12` in its place | 17 ms | 34 ms | 53 ms |
+| The last period comes from the states, small sketches merge without an allocation, and the longer ranges start at a whole minute | 12 ms | 9 ms | 18 ms |
+
+The first three rows have starts that divide a minute. In the drill's seed each of a day's 375 parts spans the whole day, so that minute costs all of them.
+
+- With `uniq` the projection was slower than the rows. The busiest campaign has a state of up to 512 KiB for each minute and shard, so 40 shards would send 400 MB for one
+  panel. No tuning of the merge changes that, so the drill uses a sketch.
+- A bound at the present divides its minute, but no covered row follows it. The ranges of the partition prove that, and the replica then takes that minute from the states.
+  The rows that a panel reads fell from 244,000 to 53,000. One row with a future time in today's partition ends this for the day.
+- The rest is flat: the first minute's rows, three scans with their own compiled filters, and 20% of garbage collection.
+- The build of `uniqHLL12` uses the log of `uniq`. It is 22% of a node's samples in a drain, a third of that in the hash table. Runs do not help, because those of a new part have about three rows.
+
+Reading this code showed a wrong answer. The snapshot of a view's recent inserts omits partitions, and kept the cache of bounds that is indexed by all of them.
