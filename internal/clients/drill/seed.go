@@ -59,7 +59,11 @@ func Seed(ctx context.Context, target *Target, options Options) (*Record, *Repor
 	}
 	progress := reporter.startProgress("seed", int64(options.SeedParts*len(writers)))
 	err := runForEach(ctx, writers, func(ctx context.Context, writer *writer) error {
-		return seedShard(ctx, writer, progress)
+		if err := seedShard(ctx, writer, progress); err != nil {
+			return err
+		}
+		// The seed stands for 80 days, whose states exist long before the loss.
+		return runForEach(ctx, writer.shard.Nodes, func(ctx context.Context, node *Node) error { return node.waitForRollup(ctx, options) })
 	})
 	record := &Record{Table: options.getTable(), Seed: options.Seed}
 	for _, writer := range writers {
