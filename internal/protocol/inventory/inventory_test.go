@@ -14,6 +14,10 @@ func TestFileNamesAreStable(t *testing.T) {
 	if parsed, isValid := ParseFileName("2027-1_3_40_2.500_abc_1f.part"); !isValid || parsed != file {
 		t.Errorf("parsed %+v, expected %+v", parsed, file)
 	}
+	file.DeleteVersion = 12
+	if parsed, isValid := ParseFileName("2027-1_3_40_2.500_abc_1f-12.part"); !isValid || parsed != file {
+		t.Errorf("parsed %+v, expected %+v", parsed, file)
+	}
 	staged := StagedFile{Ticket: manifest.Ticket{Epoch: 0x1f, Sequence: 17}, Partition: "all", RowCount: 500, AttemptIDSum: 0xabc, BlockID: schema.BlockID{1, 15: 2}}
 	if parsed, isValid := ParseStagedFileName("all_1f_17.500_abc.0100000000000000_0000000000000002.staged"); !isValid || parsed != staged {
 		t.Errorf("parsed %+v, expected %+v", parsed, staged)
@@ -21,7 +25,7 @@ func TestFileNamesAreStable(t *testing.T) {
 }
 
 func FuzzParseNames(f *testing.F) {
-	for _, name := range []string{"all_3_4_1.20_ff_1f.part", "all_1f_17.500_abc.0100000000000000_0000000000000002.staged", "../a_1_1_0.1_1_1.part", "a_2_1_0.1_1_1.part", "a_01_1_4294967296.1_1_1.part"} {
+	for _, name := range []string{"all_3_4_1.20_ff_1f.part", "a-1_3_4_1.20_ff_1f-7.part", "all_3_4_1.20_ff_1f-0.part", "all_1f_17.500_abc.0100000000000000_0000000000000002.staged", "../a_1_1_0.1_1_1.part", "a_2_1_0.1_1_1.part", "a_01_1_4294967296.1_1_1.part"} {
 		f.Add(name)
 	}
 	f.Fuzz(func(t *testing.T, name string) {

@@ -1,0 +1,52 @@
+package deletion
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+func listVersions(deletes []schema.Delete) (versions []uint64) {
+	for _, d := range deletes {
+		versions = append(versions, d.Version)
+	}
+	return versions
+}
+
+func TestListUnapplied(t *testing.T) {
+	all := []schema.Delete{{Version: 2}, {Version: 4}, {Version: 6}, {Version: 8}}
+	logged := schema.Deletes{FinishedVersion: 4, Pending: all[2:3]}
+	for appliedVersion, expected := range map[uint64][]uint64{1: {2, 4, 6}, 2: {4, 6}, 4: {6}, 6: nil} {
+		if actual, err := ListUnapplied(logged, &manifest.Table{Deletes: all}, appliedVersion); err != nil || !slices.Equal(listVersions(actual), expected) {
+			t.Errorf("a file at version %d lacks %v with error %v, expected %v", appliedVersion, listVersions(actual), err, expected)
+		}
+		if _, err := ListUnapplied(logged, &manifest.Table{Deletes: all[:1]}, appliedVersion); errors.Is(err, ErrCatalogBehind) != (appliedVersion < 4) {
+			t.Errorf("with an old catalog, a file at version %d has the error %v", appliedVersion, err)
+		}
+	}
+}
+
+func TestExpiryReplacesOnlyThoseThatItIncludes(t *testing.T) {
+	earlier := schema.Delete{Version: 3, UnixTime: 10, Expiry: &schema.Expiry{TTL: "time"}}
+	for name, change := range map[string]func(*schema.Delete){
+		"":                func(*schema.Delete) {},
+		"a DELETE":        func(d *schema.Delete) { d.Expiry = nil },
+		"an earlier time": func(d *schema.Delete) { d.UnixTime = 9 },
+		"one partition":   func(d *schema.Delete) { d.PartitionID = "1" },
+		"another TTL":     func(d *schema.Delete) { d.Expiry.TTL = "time + 1" },
+		"other functions": func(d *schema.Delete) { d.Expiry.FunctionVersion = 1 },
+		"fewer inserts":   func(d *schema.Delete) { d.Expiry.EndVersion = 2 },
+		"a later detach":  func(d *schema.Delete) { d.Expiry.DetachVersions = map[string]uint64{"1": 4} },
+	} {
+		added, expected := schema.Delete{Version: 5, UnixTime: 20, Expiry: &schema.Expiry{TTL: "time"}}, []uint64{3, 5}
+		if change(&added); name == "" {
+			expected = expected[1:]
+		}
+		if actual := listVersions(AppendDelete([]schema.Delete{earlier}, added)); !slices.Equal(actual, expected) {
+			t.Errorf("with %q, the deletes are %v, expected %v", name, actual, expected)
+		}
+	}
+}
