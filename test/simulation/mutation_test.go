@@ -29,7 +29,7 @@ type edit struct {
 
 // TestMutationsApply keeps the mutations in step with the code, without the cost of building them.
 func TestMutationsApply(t *testing.T) {
-	for _, m := range slices.Concat(mutations, forcedMutations, unprovenMutations, handoverMutations, mergeMutations, queueMutations, streamMutations, growthMutations, partialBatchMutations, catalogMutations) {
+	for _, m := range slices.Concat(mutations, forcedMutations, unprovenMutations, handoverMutations, mergeMutations, queueMutations, streamMutations, growthMutations, partialBatchMutations, deleteMutations, catalogMutations) {
 		t.Run(m.rule, func(t *testing.T) { applyEdits(t, m.edits) })
 	}
 }
