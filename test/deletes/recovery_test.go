@@ -2,6 +2,7 @@ package deletes
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -148,4 +149,28 @@ func TestBackupReturnsNoErasedRow(t *testing.T) {
 	f.expectError(load, "allow_deleted_rows")
 	f.run(load + " SETTINGS allow_deleted_rows = 1")
 	f.expectUsers("[1,2,3]")
+}
+
+// The added shard never gets the condition, and about half of the tokens move to it.
+func TestUnfinishedDeleteSurvivesGrowthAndRename(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	const tokenCount = 6
+	for number := range tokenCount {
+		f.save(fmt.Sprint(number), 1, 2)
+	}
+	f.run("SYSTEM STOP MERGES events")
+	f.erase(1, 0)
+	f.GrowTo(t, 2)
+	f.run("ALTER TABLE events ADD SHARDS", "RENAME TABLE events TO renamed", "RENAME TABLE renamed TO events")
+	for number := range tokenCount {
+		f.save(fmt.Sprint(number), 1, 2)
+	}
+	f.run("INSERT INTO events SETTINGS insert_shard_id = 2, insert_deduplication_token = 'later' VALUES (1, 1, '')")
+	f.node = f.Nodes[len(f.Nodes)-1]
+	f.expectResult(selectUsers, "[1,2,2,2,2,2,2]")
+	f.run("SYSTEM START MERGES events")
+	f.node.WaitForResult(t, "SELECT is_done FROM system.mutations", "1")
+	f.expectResult(selectUsers, "[1,2,2,2,2,2,2]")
+	f.waitForNoTrace(formatEmail(1))
 }

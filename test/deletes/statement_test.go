@@ -93,11 +93,13 @@ func checkSubqueries(f *fixture) {
 
 func checkRefusals(f *fixture) {
 	f.run("CREATE TABLE sums (id UInt64, total UInt64) ENGINE = SummingMergeTree ORDER BY id", "INSERT INTO sums VALUES (0, 1), (1, 2)",
-		"CREATE TABLE all_sums AS sums ENGINE = Distributed('{cluster}', default, sums)")
+		"CREATE TABLE all_sums AS sums ENGINE = Distributed('{cluster}', default, sums)",
+		"CREATE DICTIONARY lookup (id UInt64, total UInt64) PRIMARY KEY id SOURCE(CLICKHOUSE(TABLE 'all_sums')) LAYOUT(HASHED()) LIFETIME(0)")
 	for statement, expected := range map[string]string{
 		"DELETE FROM report":                                      "WHERE",
 		"DELETE FROM report WHERE absent = 1":                     "absent",
 		"DELETE FROM report WHERE rand() % 2":                     "deterministic",
+		"DELETE FROM report WHERE dictHas('lookup', id)":          "dictGet and dictHas",
 		"DELETE FROM report WHERE 'text'":                         "String",
 		"DELETE FROM report WHERE sum(id) > 1":                    "sum",
 		"DELETE FROM report WHERE arrayJoin([1, 2]) = id":         "arrayJoin",

@@ -21,7 +21,7 @@ func TestMutationsAreDetectedByDeleteSchedules(t *testing.T) {
 	for _, m := range deleteMutations {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
-			output, _ := runOnOneCore(t, buildSimulator(t, ".", m.edits), "-test.run", "^TestDeleteSchedules$", "-schedules=1200", "-max-failures=1") // The output decides.
+			output, _ := runOnOneCore(t, buildSimulator(t, ".", m.edits), "-test.run", "^TestDeleteSchedules$", "-schedules=12000", "-max-failures=1") // The output decides.
 			violations := regexp.MustCompile(`violation with -first-seed .*`).FindAllString(output, -1)
 			if violations == nil {
 				t.Fatalf("no schedule has a violation:\n%s", output)

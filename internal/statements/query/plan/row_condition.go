@@ -8,6 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/expr"
+	"lodestone.example/lodestone.git/internal/sql/expr/function"
 )
 
 // RowCondition is a condition on the stored rows of one table, whose value depends on nothing else.
@@ -63,6 +64,8 @@ func (a *analyzer) foldEnvironment(e sql.Expression) (sql.Expression, error) {
 	switch {
 	case err != nil || !isCall:
 		return e, err
+	case call.Name == function.DictionaryRow:
+		return nil, errcode.New(errcode.NotImplemented, "dictGet and dictHas are not supported in the condition of a DELETE; use key IN (SELECT key FROM dictionary WHERE ...)")
 	case isRandomCall(call):
 		return nil, errcode.New(errcode.BadArguments, "the condition of a DELETE must be deterministic, and %s is not", call.Name)
 	case slices.ContainsFunc(call.Arguments, func(argument sql.Expression) bool { _, isLiteral := argument.(*sql.Literal); return !isLiteral }):
