@@ -65,6 +65,7 @@ func TestClassifyInsert(t *testing.T) {
 		"TTL replaced before":      {func(c *classifyCase) { c.Table.TTLReplacedAt = 2 }, write, write},
 		"operations forgotten":     {func(c *classifyCase) { c.Table.OperationsAfter = 3 }, Decision{Hold, Undated}, write},
 		"discarded before":         {func(c *classifyCase) { c.WasDiscarded = func(Share) bool { return true } }, Decision{Hold, Reappeared}, write},
+		"before an erased delete":  {func(c *classifyCase) { c.Shares[1].File.LacksDelete = true }, Decision{Hold, Deleted}, write},
 		"held before":              {func(c *classifyCase) { c.Shares[1].File.HoldReason = Detached }, Decision{Hold, Detached}, write},
 		"duplicate despite doubts": {func(c *classifyCase) {
 			c.Verdict.Kind, c.Verdict.DetachedPartition = manifest.DuplicateBlock, "a"
