@@ -299,7 +299,7 @@ var mutations = []mutation{
 	}}},
 	{"new-group-follows-again", "disk-replaced-before-start", noLeader, []edit{{"protocol/replication/table.go", "g.following = nil", ""}}},
 	{"untouched-registry", "old-disk-and-snapshot-restore", adoptsLess, []edit{{
-		"protocol/replication/decide.go", " && evidence.Image.IsUntouched", "",
+		"protocol/replication/decide.go", " && evidence.Image.IsUntouched && !replicas.", " && !replicas.",
 	}}},
 	{"stamp-lineage", "old-disk-and-snapshot-restore", adoptsLess, []edit{{
 		"protocol/registry/image.go", "\t\timage.IsUntouched = image.Head.Stamp.", "stamp := image.Head.Stamp\nstamp.Lineage = image.headStamp.Lineage\nimage.IsUntouched = stamp.",
