@@ -104,13 +104,11 @@ func (g *group) checkFiles(ctx context.Context) {
 	s.LogFailure("create the parts directory", s.FS.MkdirAll(s.GetPath(partstore.PartsDirectory), durable.DirectoryMode))
 	names, err := s.FS.List(s.GetPath(partstore.PartsDirectory))
 	s.LogFailure("list the parts", err)
-	present := make(map[inventory.File]bool, len(names))
+	present := make(map[string]bool, len(names))
 	for _, name := range names {
-		if file, isPart := inventory.ParseFileName(name); isPart {
-			present[file] = true
-		}
+		present[name] = true
 	}
-	if files = slices.DeleteFunc(files, func(file inventory.File) bool { return present[file] }); len(files) == 0 {
+	if files = slices.DeleteFunc(files, func(file inventory.File) bool { return present[file.FileName()] }); len(files) == 0 {
 		return
 	}
 	// A file can have been merged or fetched again since it was listed.

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -81,6 +83,7 @@ type group struct {
 
 	downloads       suspendedDownloads // It has its own mutex.
 	damagedPaths    sync.Map           // Has the paths of the detached files whose content is known to be damaged.
+	digestReads     singleflight.Group // Of the restore commands.
 	registryChecker registryChecker    // It has its own mutex.
 	expiryChecker   expiryChecker      // Owned by runRetention.
 }
@@ -117,7 +120,7 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 		IsEtcdExternal:  h.config.Topology.IsEtcdExternal,
 		ManualRestore:   h.config.ManualRestore, Limits: h.config.Limits, Blocks: groupJournal.GetCachedIndex(), Random: rand.Uint64,
 		MaxBlockedJitter: time.Duration(h.config.Topology.GetShardCount()-1) * blockedJitterPerShard,
-		FormatVersion:    h.GetFormatVersion,
+		FormatVersion:    h.GetFormatVersion, ReserveRestoreBytes: h.registry.ReserveRestoreBytes,
 	}, disk, h.readClock())
 	g.conditions.files.FS, g.conditions.files.Directory = h.config.FS, g.files.GetPath(conditionsDirectory)
 	g.deletes.wakeup, g.deletes.requests = make(chan struct{}, 1), make(chan chan error)

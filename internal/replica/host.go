@@ -151,6 +151,9 @@ func Open(config Config) (*Host, error) {
 	if config.Limits == (replication.Limits{}) {
 		config.Limits = replication.DefaultLimits
 	}
+	if config.Limits.MaxEagerCheckpointBytes == 0 {
+		config.Limits.MaxEagerCheckpointBytes = etcdstore.GetMaxEagerCheckpointBytes(config.Topology.GetShardCount())
+	}
 	config.Limits.MergePolicy.WorkerCount = countSmallMergeWorkers(config.MergeMemoryBytes)
 	h := &Host{
 		config: config, node: node, process: manifest.ProcessID(rand.Uint64() | 1), startedAt: time.Now(),

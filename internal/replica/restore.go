@@ -129,7 +129,7 @@ func (r *restoreRun) waitForReconciliation(ctx context.Context) (*shard.RestoreR
 		if r.runLocked(func() { progress, isLeader = r.machine.GetRestoreProgress() }); !isLeader {
 			return nil, nil // The caller starts over.
 		}
-		if count := 2*len(progress.Missing) + len(progress.UnderReplicated); count != pendingCount {
+		if count := 2*len(progress.Missing) + len(progress.UnderReplicated) + progress.PendingCheckpointBytes; count != pendingCount {
 			pendingCount, progressAt = count, time.Now()
 		}
 		isReconciled := progress.IsRecorded && pendingCount == 0 && progress.InsertRefusal == ""
@@ -236,8 +236,9 @@ func (r *restoreRun) createResponse(ctx context.Context, progress replication.Re
 	for _, name := range replication.ListNames(r.host.names, progress.Unreachable) {
 		report.Warnings = append(slices.Clip(report.Warnings), name+" is unreachable, and reconciles when it returns")
 	}
-	var err error
-	if report.RegistryDigest, err = r.readRegistryDigest(ctx); err != nil {
+	// The commands of all three replicas end here together, and each read has the size of the checkpoint.
+	digest, err, _ := r.digestReads.Do("", func() (any, error) { return r.readRegistryDigest(r.tasks.ctx) })
+	if report.RegistryDigest = digest.(string); err != nil {
 		report.Warnings = append(slices.Clip(report.Warnings), "the registry digest is unknown: "+err.Error())
 	}
 	return &shard.RestoreResponse{Report: &report, Code: code, Message: message}

@@ -293,12 +293,24 @@ func (r *restoreRun) planLosses(ctx context.Context, decision replication.Decisi
 }
 
 func (r *restoreRun) getAdoptedManifest(decision replication.Decision, image *registry.Image) (*manifest.Manifest, error) {
-	if decision.Source == replication.FromRegistry {
+	isFromRegistry := decision.Source == replication.FromRegistry
+	if isFromRegistry && !image.Head.IsPartial {
 		return image.GetManifest()
 	}
 	state := manifest.New()
-	if decision.Source == replication.FromJournal {
+	if decision.Source == replication.FromJournal || isFromRegistry {
 		r.runLocked(func() { state = r.machine.CloneJournaledManifest() })
+	}
+	if !isFromRegistry {
+		return state, nil
+	}
+	for _, entry := range image.Entries {
+		if entry.Follows(state.Head) {
+			state.Apply(entry)
+		}
+	}
+	if !state.Contains(image.Head.Last.Position) {
+		return nil, errcode.New(errcode.TableIsReadOnly, "%v, and the journal of %s is behind it", registry.ErrPartial, r.host.node.Name)
 	}
 	return state, nil
 }

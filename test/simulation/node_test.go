@@ -99,6 +99,7 @@ func (n *node) start() {
 	p.machine = replication.New(replication.Config{
 		Replica: n.replica, Names: names, Process: p.id, DiskID: n.disk.id, ManualRestore: n.isManual,
 		Limits: n.limits, Blocks: n, Random: n.random.Uint64,
+		ReserveRestoreBytes: n.reserveRestoreBytes,
 	}, disk, n.readClock())
 	p.machine.SetClusterGroupCount(n.clusterGroupCount)
 	n.process, p.acceptorID = p, uint64(p.id)
@@ -250,8 +251,13 @@ func (n *node) sendMessage(envelope replication.Envelope) {
 	}
 	target, generation := n.nodes[envelope.To], n.generation
 	for isSent := false; !isSent || n.chance(n.lossRate); isSent = true {
+		delay := n.getLatency() + n.messageDelay
+		if deliveredAt := &n.deliveredAt[n.replica][envelope.To]; n.hasOrderedLinks {
+			delay = max(delay, *deliveredAt-n.now)
+			*deliveredAt = n.now + delay
+		}
 		// A delayed message can reach a later process of the target.
-		n.scheduleStep(step{kind: messageStep, replica: envelope.To, message: envelope.Message}, n.getLatency()+n.messageDelay, func() {
+		n.scheduleStep(step{kind: messageStep, replica: envelope.To, message: envelope.Message}, delay, func() {
 			target.deliver(target.process, func() {
 				if n.generation == generation {
 					target.machine.Receive(envelope.Message)

@@ -54,6 +54,7 @@ type processFacts struct {
 	applied       *history
 	// The state of the registry at the last read of all keys.
 	readDamage     registryDamage
+	hasReadPartial bool
 	readFaultCount int
 	readHistory    *history // Nil if the registry was invalid, or before the first --from-parts.
 }
@@ -93,9 +94,12 @@ func (o *oracle) observeCommand(command *replication.RestoreCommand) {
 
 func (o *oracle) observeFullRead(p *process) {
 	p.readDamage, p.readFaultCount = o.registry.damage, o.registry.faultCount
-	p.readHistory = nil
+	p.readHistory, p.hasReadPartial = nil, o.limits.MaxEagerCheckpointBytes > 0 && o.readImage().Head.IsPartial
+	if p.hasReadPartial {
+		o.recordCoverage("partial checkpoint read")
+	}
 	if o.flags.FromParts {
-		if image := o.readImage(); image.Problem == nil {
+		if image := o.readImage(); image.Problem == nil && !image.Head.IsPartial {
 			p.readHistory = o.positions[image.Head.Last.Position]
 		}
 	}
@@ -140,7 +144,12 @@ func (o *oracle) createHistory(p *process, entry *manifest.Entry) *history {
 		h.registryHistory = p.readHistory
 	}
 	h.isBeforeStart = !o.catalog.committed.tables[o.shard-1].IsStarted
-	if entry.EpochStart != nil && o.mayLoseEntries(h, p.readDamage) {
+	// A partial checkpoint cannot replace the journals that an operator's flag gives up. Without a flag it permits no loss.
+	damage := p.readDamage
+	if entry.EpochStart != nil && p.hasReadPartial && (entry.EpochStart.AssumedLost != 0 || parent.entry == nil && parent.getIndex() > 0) {
+		damage.isVisible = true
+	}
+	if entry.EpochStart != nil && o.mayLoseEntries(h, damage) {
 		h.forkIndex = index
 	}
 	return h

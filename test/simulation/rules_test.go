@@ -189,6 +189,14 @@ var mutations = []mutation{
 		"protocol/replication/registry_writes.go", "if len(transaction.Deletes) == 0 {", "if true {",
 	}}},
 
+	// Partial checkpoints.
+	{"partial-needs-journal", "partial-checkpoint-and-lost-holders", noLeader, []edit{{
+		"protocol/replication/partial_checkpoint.go", "|| e.Image.HasPosition(newest.Adopted)", "|| true",
+	}}},
+	{"partial-is-completed", "failover-with-partial-checkpoint", "has not finished writing", []edit{{
+		"protocol/registry/writer.go", "(w.IsPartial() || w.countLogBytes", "(w.countLogBytes",
+	}}},
+
 	// Salvage.
 	{"salvage-cut-entries", "assumed-lost-replica-returns", "has not salvaged", []edit{{
 		"protocol/replication/log.go", "g.inventory.SalvageInsert(entry)", "",

@@ -58,6 +58,7 @@ type world struct {
 	random            *rand.Rand
 	profile           profile
 	limits            replication.Limits
+	checkpointDelay   time.Duration // Of each step that completes a partial checkpoint, in a scenario.
 	isManual          bool
 	clusterGroupCount int                                   // For the processes that start. Other groups are not simulated.
 	trace             func(format string, arguments ...any) // Nil unless the schedule is traced.
@@ -91,6 +92,10 @@ type group struct {
 	registry registryServer
 	oracle   *oracle
 	clients  clients
+
+	// With hasOrderedLinks no message overtakes another, as on a connection. deliveredAt has the time of each link's last one.
+	hasOrderedLinks bool
+	deliveredAt     [replicaCount][replicaCount]time.Duration
 
 	// isChoiceScripted leaves the decisions about unproven parts to the scenario.
 	isChoiceScripted bool

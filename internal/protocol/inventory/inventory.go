@@ -315,7 +315,7 @@ func (v *Inventory) TakeActions() Actions {
 
 // ListFiles returns all files except staged ones, by partition.
 func (v *Inventory) ListFiles() []File {
-	var files []File
+	files := slices.Grow([]File(nil), v.CountFiles())
 	for _, id := range slices.Sorted(maps.Keys(v.partitions)) {
 		files = append(files, v.partitions[id].files...)
 	}

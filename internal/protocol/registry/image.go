@@ -53,6 +53,8 @@ var (
 	ErrMissing = errors.New("the registry is missing")
 	// ErrRestored describes a complete registry without IsUntouched.
 	ErrRestored = errors.New("the registry can be old, because it was restored from a snapshot, copied back or written in format version 1")
+	// ErrPartial describes a registry with Head.IsPartial.
+	ErrPartial = errors.New("a restore has not finished writing the registry's checkpoint")
 )
 
 // ReadImage decodes and verifies the result of a transaction with ReadAll.
@@ -247,6 +249,8 @@ func (i *Image) readLog() error {
 func (i *Image) GetManifest() (*manifest.Manifest, error) {
 	if i.Problem != nil {
 		return nil, i.Problem
+	} else if i.Head.IsPartial {
+		return nil, ErrPartial
 	}
 	state, err := manifest.Decode(i.Chunks)
 	if err != nil {
@@ -256,6 +260,11 @@ func (i *Image) GetManifest() (*manifest.Manifest, error) {
 		state.Apply(entry)
 	}
 	return state, nil
+}
+
+// HasPosition reports whether position is that of the checkpoint, or of a later entry.
+func (i *Image) HasPosition(position manifest.Position) bool {
+	return position == i.Base.Position || slices.ContainsFunc(i.Entries, func(entry *manifest.Entry) bool { return entry.Position == position })
 }
 
 // ListGarbage returns the keys of the image that neither layout nor a replica with one of the given names uses.

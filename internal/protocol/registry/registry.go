@@ -30,6 +30,9 @@ type Head struct {
 	// Sequence counts the writes of an epoch. No write can therefore be applied twice.
 	Sequence uint64 `cbor:"4,keyasint"`
 	Stamp    Stamp  `cbor:"5,keyasint,omitzero"` // Of HeadKey, once it has this value.
+	// IsPartial says that the checkpoint has only its first chunk, which holds the position and no part. The log
+	// then continues the journals, and cannot replace them. It needs clusterformat.Version4.
+	IsPartial bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Stamp is what the coordination service itself knows of a key. A value that names the stamp under which it was
@@ -115,9 +118,11 @@ type Transaction struct {
 }
 
 // SizeBytes returns the size of the keys and values written.
-func (t *Transaction) SizeBytes() int {
-	sizeBytes := 0
-	for _, put := range t.Puts {
+func (t *Transaction) SizeBytes() int { return CountBytes(t.Puts) }
+
+// CountBytes returns the size of the keys and values of puts.
+func CountBytes(puts []KeyValue) (sizeBytes int) {
+	for _, put := range puts {
 		sizeBytes += len(put.Key) + len(put.Value)
 	}
 	return sizeBytes

@@ -22,6 +22,8 @@ type Writer struct {
 	records map[string]ReplicaRecord // By node name.
 	garbage []KeyRange
 	upload  *checkpointUpload
+	// spareKeys lists the intact chunks that a partial layout does not use. Its upload need not write them again.
+	spareKeys []string
 	// isHeadDue makes the next transaction write the head, even if it has no other write.
 	isHeadDue bool
 }
@@ -56,13 +58,27 @@ func (w *Writer) AddBatch(transaction *Transaction, entries []*manifest.Entry) {
 }
 
 // StartCheckpoint begins a checkpoint of state if the log is larger than minBytes and than the last checkpoint. That
-// bounds both the size of the registry and the bytes written for each entry.
+// bounds both the size of the registry and the bytes written for each entry. A partial checkpoint is replaced at once.
 func (w *Writer) StartCheckpoint(state *manifest.Manifest, minBytes int) {
-	if w.upload == nil && w.countLogBytes(state.Index()) > max(w.layout.CheckpointBytes, minBytes) {
+	if w.upload == nil && (w.IsPartial() || w.countLogBytes(state.Index()) > max(w.layout.CheckpointBytes, minBytes)) {
 		w.upload = &checkpointUpload{index: state.Index()}
 		w.upload.puts = slices.DeleteFunc(w.upload.layout.SetCheckpoint(state),
-			func(put KeyValue) bool { return slices.Contains(w.layout.CheckpointKeys, put.Key) })
+			func(put KeyValue) bool {
+				return slices.Contains(w.layout.CheckpointKeys, put.Key) || slices.Contains(w.spareKeys, put.Key)
+			})
 	}
+}
+
+// IsPartial returns Head.IsPartial.
+func (w *Writer) IsPartial() bool { return w.layout.Head.IsPartial }
+
+// CountPendingBytes returns the size of the next step of the checkpoint in progress, and of all remaining ones.
+func (w *Writer) CountPendingBytes(maxBytes int) (stepBytes, totalBytes int) {
+	if w.upload == nil {
+		return 0, 0
+	}
+	puts := w.upload.puts
+	return CountBytes(puts[:CountFittingPuts(puts, maxBytes)]), CountBytes(puts)
 }
 
 // AddCheckpointStep writes about maxBytes of the checkpoint in progress. The last step switches the head and trims the log.
@@ -82,7 +98,7 @@ func (w *Writer) AddCheckpointStep(transaction *Transaction, maxBytes int) {
 		w.layout.Head.LogStart = w.layout.Batches[0].First
 	}
 	transaction.Deletes = append(transaction.Deletes, GetLogBefore(w.layout.Head.LogStart))
-	for _, key := range w.layout.CheckpointKeys {
+	for _, key := range slices.Concat(w.layout.CheckpointKeys, w.spareKeys) {
 		if slices.Contains(upload.layout.CheckpointKeys, key) {
 			continue
 		}
@@ -94,6 +110,7 @@ func (w *Writer) AddCheckpointStep(transaction *Transaction, maxBytes int) {
 	}
 	w.layout.Head.Checkpoint, w.layout.CheckpointKeys = upload.layout.Head.Checkpoint, upload.layout.CheckpointKeys
 	w.layout.CheckpointBytes, w.upload = upload.layout.CheckpointBytes, nil
+	w.layout.Head.IsPartial, w.spareKeys = false, nil
 }
 
 // AddRecord updates the record of a replica, and reports whether it did. A new position alone is written only along
@@ -132,7 +149,7 @@ func (w *Writer) Finish(transaction *Transaction) {
 
 // CountKeys returns the number of keys that the registry should have, or false while unused keys exist.
 func (w *Writer) CountKeys() (int, bool) {
-	return 2 + len(w.layout.CheckpointKeys) + len(w.layout.Batches) + len(w.records), w.upload == nil && len(w.garbage) == 0
+	return 2 + len(w.layout.CheckpointKeys) + len(w.layout.Batches) + len(w.records), w.upload == nil && len(w.garbage) == 0 && !w.IsPartial()
 }
 
 // SizeBytes returns the size of the checkpoint and the log.
@@ -167,8 +184,12 @@ func (w *Writer) Verify(image *Image, replicaNames []string) error {
 
 func (w *Writer) findGarbage(image *Image) {
 	before, after := GetLogBefore(w.layout.Head.LogStart), GetLogAfter(w.layout.Head.Last.Position.Index)
-	w.garbage = nil
+	w.garbage, w.spareKeys = nil, nil
 	for _, key := range image.ListGarbage(&w.layout, slices.Collect(maps.Keys(w.records))) {
+		if w.IsPartial() && key == getChunkKey(manifest.HashBytes(image.Values[key])) {
+			w.spareKeys = append(w.spareKeys, key)
+			continue
+		}
 		keys := KeyRange{Start: key}
 		if before.Contains(key) {
 			keys = before
@@ -194,8 +215,17 @@ func CountFittingPuts(puts []KeyValue, maxBytes int) int {
 
 // SetCheckpoint makes state the checkpoint of the layout, and returns its keys.
 func (l *Layout) SetCheckpoint(state *manifest.Manifest) []KeyValue {
-	puts, rootHash := PutCheckpoint(state.Encode())
-	l.Head.Checkpoint, l.CheckpointKeys, l.CheckpointBytes = rootHash, nil, 0
+	return l.setChunks(state.Encode(), false)
+}
+
+// SetPartialCheckpoint is SetCheckpoint for Head.IsPartial.
+func (l *Layout) SetPartialCheckpoint(state *manifest.Manifest) []KeyValue {
+	return l.setChunks((&manifest.Manifest{Summary: state.Summary}).Encode()[:1], true)
+}
+
+func (l *Layout) setChunks(chunks [][]byte, isPartial bool) []KeyValue {
+	puts, rootHash := PutCheckpoint(chunks)
+	l.Head.Checkpoint, l.Head.IsPartial, l.CheckpointKeys, l.CheckpointBytes = rootHash, isPartial, nil, 0
 	for _, put := range puts {
 		l.CheckpointKeys = append(l.CheckpointKeys, put.Key)
 		l.CheckpointBytes += len(put.Value)

@@ -67,11 +67,13 @@ type reporters struct {
 // they are certain to include every committed entry, or an operator has accepted that they do not. Histories
 // are chosen, never united. It is the whole rule: a campaign and a dry run add nothing to it.
 func Decide(evidence Evidence) Decision {
+	evidence.Image = evidence.maskPartialRegistry()
 	if reason := evidence.selectForcedBranch(); reason != "" {
 		return Decision{BlockingReason: reason}
 	}
 	evidence.Reports = maskAbandonedJournal(evidence.Image, evidence.Reports)
 	evidence.Image = evidence.maskForeignRegistry()
+	evidence.Image = evidence.maskPartialRegistry() // The newest journal can have been masked.
 	decision := evidence.findNewestHistory()
 	if errors.Is(evidence.Image.Problem, manifest.ErrUnknownVersion) {
 		decision.BlockingReason = decision.RegistryProblem

@@ -59,6 +59,8 @@ type electionState struct {
 	// Before backoffUntil, a refused pre-vote is repeated after blockedRetryDelay. Each one postpones the campaign of the
 	// replica that grants it, so two replicas that cannot win would otherwise alternate and starve the third.
 	backoffUntil time.Duration
+	// refusedUntil holds, by replica, the time until which the refusal of its last pre-vote can delay its next one.
+	refusedUntil [replicaCount]time.Duration
 	// The file list that was promised in listedEpoch can be in transit until listDeadline, and is not repeated meanwhile.
 	listedEpoch  manifest.Epoch
 	listDeadline time.Duration
@@ -205,10 +207,21 @@ func (g *Group) handleResign(from int, resign *Resign) {
 	if g.hint.process != 0 && g.hint.replica == from {
 		g.hint.process = 0
 		g.election.notBefore = max(g.election.notBefore, g.clock.Elapsed+rankDelay+g.getCampaignDelay(from))
+		g.recallRefusedCandidate(resign.Successor)
 	}
 	if resign.Successor == g.config.Replica && g.leadership == nil {
 		g.election.notBefore, g.election.abstainsUntil = 0, 0
 		g.tickElection()
+	}
+}
+
+// recallRefusedCandidate lets the third replica campaign at once, if this one has just refused it for a leader or
+// candidate that has resigned. That race would otherwise cost a handover or an operator's restore a retry delay.
+func (g *Group) recallRefusedCandidate(successor int) {
+	e, third := &g.election, replicaCount*(replicaCount-1)/2-g.config.Replica-g.hint.replica
+	if g.clock.Elapsed < e.refusedUntil[third] && (successor == third || successor < 0 && e.isRestoreRequested) {
+		e.refusedUntil[third] = 0
+		g.send(third, Message{Resign: &Resign{Successor: third}})
 	}
 }
 
@@ -288,6 +301,9 @@ func (g *Group) handlePreVote(message Message, preVote *PreVote) {
 		hasLeader = !g.isRegistryUnreachable()
 	} else if !hasLeader && (g.hint.process == 0 || g.hint.replica == message.From) {
 		g.hint = leaderHint{process: message.Process, replica: message.From, expiresAt: g.clock.Elapsed + 2*voteTimeout}
+	}
+	if g.election.refusedUntil[message.From] = 0; hasLeader {
+		g.election.refusedUntil[message.From] = g.clock.Elapsed + voteTimeout
 	}
 	vote := &Vote{Round: preVote.Round, HasLeader: hasLeader, Report: g.GetVoteReport(), Command: g.election.getCommand()}
 	vote.IsLeaderElected = hasLeader && g.candidacy == nil && (g.leadership != nil || g.hint.isLeader)

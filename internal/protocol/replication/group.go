@@ -38,6 +38,8 @@ type Limits struct {
 	RetainedLogBytes int
 	// MaxBatchBytes ends a batch of entries, or a transaction of checkpoint chunks.
 	MaxBatchBytes int
+	// MaxEagerCheckpointBytes, if not 0, is the most that a restore writes of a checkpoint before its epoch starts.
+	MaxEagerCheckpointBytes int
 	// MaxPartsInPartition refuses inserts while merges are behind.
 	MaxPartsInPartition int
 	// MaxUnmergedParts, if not 0, replaces DefaultMaxUnmergedParts.
@@ -76,6 +78,8 @@ type Config struct {
 	Blocks         BlockIndex
 	Random         func() uint64
 	FormatVersion  clusterformat.Source
+	// ReserveRestoreBytes returns the delay after which the group may write sizeBytes of a restore's checkpoint.
+	ReserveRestoreBytes func(sizeBytes int) time.Duration
 }
 
 // Clock is a reading of the caller's clocks.

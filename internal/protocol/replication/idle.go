@@ -52,7 +52,7 @@ func (g *Group) GetIdleDeadline() time.Duration {
 func (g *Group) getLeaderIdleDeadline() time.Duration {
 	l := g.leadership
 	hasRequests := !l.proposals.isIdle() || len(l.proposals.reads)+len(l.merges.requests)+len(l.merges.urgent.ids)+len(l.merges.queued.ids) > 0
-	if hasRequests || l.handover != nil || g.getActive().Len() < replicaCount {
+	if hasRequests || l.handover != nil || l.writer.IsPartial() || g.getActive().Len() < replicaCount {
 		return 0
 	}
 	deadline := min(l.tickedAt+heartbeatInterval, l.checks.verifyAt, l.checks.checkedAt+g.getCheckInterval())

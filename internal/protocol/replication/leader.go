@@ -74,7 +74,7 @@ func (g *Group) becomeLeader(adopted *adoption) {
 		leastImpairedAt: now, quorumAt: now + 2*c.promiseDuration, // The epoch start needs the same disks, and can wait for a running sync.
 	}
 	l.checks.recordVerification(now, g.getCheckInterval(), l.writer.SizeBytes())
-	l.restore = restoreState{checkRound: 1, index: start.Position.Index}
+	l.restore = restoreState{checkRound: 1, index: start.Position.Index, isCheckpointPartial: l.writer.IsPartial()}
 	g.leadership = l
 	for replica := range l.followers {
 		progress := &l.followers[replica]
@@ -174,7 +174,7 @@ func (g *Group) flushLeader() {
 		g.stepDown(h.reason, h.successor)
 		return
 	}
-	g.following.requestedCheckRound = l.restore.checkRound
+	g.following.requestedCheckRound = l.restore.getRequestedRound()
 	g.startFileCheck()
 	g.logTable()
 	g.writeRegistry()
@@ -210,7 +210,7 @@ func (g *Group) sendAppend(replica int) {
 	request := &Append{
 		Start: l.start, Reported: g.following.reported, Previous: g.log.getHead(progress.next - 1).Position,
 		Entries: manifest.EncodeEntries(entries), Last: g.log.getLastIndex(), CommitIndex: l.commitIndex, ReadIndexRound: l.readIndexRound,
-		CheckRound: l.restore.checkRound, NeedsReport: needsReport, NeedsSnapshot: progress.needsSnapshot, IsRegistryUnreachable: g.isRegistryUnreachable(),
+		CheckRound: l.restore.getRequestedRound(), NeedsReport: needsReport, NeedsSnapshot: progress.needsSnapshot, IsRegistryUnreachable: g.isRegistryUnreachable(),
 		IsUnindexed: !g.state.Unindexed.isEmpty(), NeedsRegistryProbe: g.impairment.current == stalledJournal || g.isTransferDue(replica) || g.isFasterFollower(replica),
 	}
 	if progress.isConfirmed {

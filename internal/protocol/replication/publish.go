@@ -40,6 +40,9 @@ func (g *Group) publish(decision Decision) {
 	default:
 		// The journals that reached the registry's checkpoint are lost, and their block IDs with them.
 		snapshot, err := manifest.Decode(c.image.Chunks)
+		if c.image.Head.IsPartial {
+			err = registry.ErrPartial
+		}
 		if err != nil {
 			g.election.blockingReason = "the registry's checkpoint is unreadable: " + err.Error()
 			g.abandonCandidacy(blockedRetryDelay)
@@ -68,6 +71,9 @@ func (g *Group) writeAdoption(adopted *adoption) {
 		}
 		puts = adopted.layout.SetCheckpoint(base)
 		puts = slices.DeleteFunc(puts, func(put registry.KeyValue) bool { return bytes.Equal(c.image.Values[put.Key], put.Value) })
+		if g.mayDeferCheckpoint(adopted.decision, puts) {
+			puts = adopted.layout.SetPartialCheckpoint(base)
+		}
 		adopted.layout.Head.LogStart = base.Index() + 1
 	}
 	start := &manifest.Entry{

@@ -27,6 +27,7 @@ type checkSchedule struct {
 	checkedAt, verifyAt, recordedAt time.Duration
 	verifiedAt                      time.Duration // When the last read of all keys ended.
 	confirmAt                       time.Duration // 0 unless a process waits for its confirmation.
+	checkpointStepAt                time.Duration // 0 unless a step of a partial checkpoint has reserved its bytes.
 	isCheckDue, isVerifyDue         bool
 	// newRaftTerm, unless it is 0, is a term of etcd that the stamp lacks. It was read before newRaftTermRound began.
 	newRaftTerm, newRaftTermRound uint64
@@ -55,7 +56,9 @@ func (g *Group) writeRegistry() {
 	if (now >= l.checks.verifyAt || now-l.checks.checkedAt >= g.getCheckInterval()) && g.mayOmitCheck() {
 		l.checks.checkedAt, l.checks.verifyAt = now, max(l.checks.verifyAt, now+g.getCheckInterval())
 	}
-	if l.checks.isVerifyDue || now >= l.checks.verifyAt {
+	// The steps of a partial checkpoint check the guard, and a read of all keys would restart its upload.
+	wasPartial := l.writer.IsPartial()
+	if l.checks.isVerifyDue || now >= l.checks.verifyAt && !wasPartial {
 		g.verifyRegistry()
 		return
 	}
@@ -66,9 +69,14 @@ func (g *Group) writeRegistry() {
 		l.writer.AddBatch(transaction, batch)
 		if transaction.SizeBytes() < limits.MaxBatchBytes/2 && l.isServing() {
 			l.writer.StartCheckpoint(g.manifest, limits.MinCheckpointBytes)
-			l.writer.AddCheckpointStep(transaction, limits.MaxBatchBytes/4)
+			if g.isCheckpointStepDue(limits.MaxBatchBytes / 4) {
+				l.writer.AddCheckpointStep(transaction, limits.MaxBatchBytes/4)
+			}
 		}
 		g.addReplicaRecords(transaction)
+	}
+	if wasPartial && !l.writer.IsPartial() {
+		l.checks.recordVerification(now, g.getCheckInterval(), l.writer.SizeBytes())
 	}
 	g.renewStamp()
 	keyCount, isCountKnown := l.writer.CountKeys()
@@ -94,6 +102,10 @@ func (g *Group) writeRegistry() {
 		g.appendEntries(batch)
 		g.recordMatch(g.log.getLastIndex())
 		l.restore.recordedRound = l.restore.recordingRound
+		if l.restore.isCheckpointPartial && !l.writer.IsPartial() {
+			l.restore.isCheckpointPartial = false
+			l.requestReports()
+		}
 		if transaction.CountKeys && result.KeyCount >= 0 && result.KeyCount != keyCount {
 			l.checks.isVerifyDue = true
 		}

@@ -17,12 +17,25 @@ type restoreState struct {
 	// recordingRound is the last round whose results have been sent to the registry, and recordedRound
 	// the last whose results are there.
 	recordingRound, recordedRound uint64
+	// isCheckpointPartial describes the registry after the last answered transaction.
+	isCheckpointPartial bool
+}
+
+// getRequestedRound holds the rounds back while the checkpoint is partial. Each lists every file, so they would take
+// CPU time from the first inserts. The restore cannot end sooner anyway, and one round then answers all requests.
+func (r *restoreState) getRequestedRound() uint64 {
+	if r.isCheckpointPartial {
+		return 0
+	}
+	return r.checkRound
 }
 
 // RestoreProgress says how far the replicas have reconciled since the last Verify request or epoch change.
 type RestoreProgress struct {
 	// IsRecorded says that every reachable replica has checked its files, and that its record matches them.
 	IsRecorded bool
+	// PendingCheckpointBytes is not 0 until the registry has its whole checkpoint.
+	PendingCheckpointBytes int
 	// Missing lists the expected parts that no reachable replica holds, and UnderReplicated those that one does.
 	// Both can overstate. inventory.FindLosses is exact.
 	Missing, UnderReplicated []inventory.MissingPart
@@ -101,6 +114,10 @@ func (g *Group) GetRestoreProgress() (RestoreProgress, bool) {
 	progress := RestoreProgress{
 		IsRecorded:  l.restore.recordedRound == l.restore.checkRound && active.Len() >= quorumSize && !g.needsRejoin(),
 		Unreachable: manifest.AllReplicas &^ g.getReachable(), IsRebuildPending: g.isRebuildPending(), Unproven: l.table.unproven,
+	}
+	if l.restore.isCheckpointPartial {
+		_, pendingBytes := l.writer.CountPendingBytes(0)
+		progress.PendingCheckpointBytes = max(pendingBytes, 1)
 	}
 	if refusal, isRefused := g.getInsertRefusal(); isRefused {
 		progress.InsertRefusal, progress.IsCatalogUnavailable = refusal.Message, l.table.confirmation.lastError != nil

@@ -17,6 +17,10 @@ const (
 	slowDelayFactor = 4
 	// slowHandoverDelay is how long a faster successor must exist. It outlasts the effect of one pause on Clock.SchedulingDelay.
 	slowHandoverDelay = 750 * time.Millisecond
+	// mildHandoverDelay replaces that while the leader adds less than minSevereDelay. On saturated machines such delays
+	// move from one replica to another within seconds, and an election there takes longer than they do.
+	mildHandoverDelay = 5 * time.Second
+	minSevereDelay    = 600 * time.Millisecond
 	// maxElectionSyncDuration bounds the journal syncs for which an election allows time.
 	maxElectionSyncDuration = 15 * time.Second
 )
@@ -78,14 +82,18 @@ func (g *Group) isFasterFollower(replica int) bool {
 // It prefers one that reaches both other replicas.
 func (g *Group) findFasterSuccessor() int {
 	l, now, successor := g.leadership, g.clock.Elapsed, -1
+	delay, needsOwnJournal := slowHandoverDelay, g.isBlockingFollowers()
+	if l.getInsertDelay(g.config.Replica, needsOwnJournal) < minSevereDelay {
+		delay = mildHandoverDelay
+	}
 	for replica := range l.followers {
 		progress := &l.followers[replica]
 		if !g.isFasterFollower(replica) {
-			progress.succeedsAt = 0
+			progress.fasterSince = 0
 			continue
 		}
-		progress.succeedsAt = cmp.Or(progress.succeedsAt, now+slowHandoverDelay)
-		if now >= progress.succeedsAt && progress.report.HasRegistryAccess && (successor < 0 || progress.report.Unreachable == 0) {
+		progress.fasterSince = cmp.Or(progress.fasterSince, now)
+		if now >= progress.fasterSince+delay && progress.report.HasRegistryAccess && (successor < 0 || progress.report.Unreachable == 0) {
 			successor = replica
 		}
 	}

@@ -20,7 +20,7 @@ type followerProgress struct {
 	hasReport   bool
 	reportedAt  time.Duration
 	isConfirmed bool              // The registry has confirmed this leader since report.Process was first seen.
-	succeedsAt  time.Duration     // From when the replica, which is faster than the leader, may succeed it. 0 if it is not faster.
+	fasterSince time.Duration     // Since when the replica is faster than the leader, or 0.
 	known       manifest.Progress // Outlives the replica's process.
 
 	next              uint64 // The index of the next entry to send.

@@ -160,8 +160,8 @@ func (s *Store) Execute(ctx context.Context, group manifest.GroupID, transaction
 		s.writtenBytes.WithLabelValues(string(transaction.Purpose)).Add(float64(sizeBytes))
 	}
 	if transaction.Purpose == registry.PurposeRestore && sizeBytes > unpacedBytes {
-		if err := s.waitForShare(ctx, sizeBytes); err != nil {
-			return registry.Result{}, err
+		if !wait.Sleep(ctx, s.ReserveRestoreBytes(sizeBytes)) {
+			return registry.Result{}, ctx.Err()
 		}
 	}
 	single := request{prefix: GetGroupPrefix(s.cluster, group), transaction: transaction}
@@ -210,17 +210,21 @@ func (s *Store) send(ctx context.Context, requests []request, attempt int) ([]re
 	})
 }
 
-// waitForShare delays a restore's write until the node's share of the rate allows it. The write starts at
+// ReserveRestoreBytes returns the delay after which the node's share of the rate allows a restore's write. That is
 // a random point of its interval, so that the shards of a cluster-wide restore do not write at once.
-func (s *Store) waitForShare(ctx context.Context, sizeBytes int) error {
+func (s *Store) ReserveRestoreBytes(sizeBytes int) time.Duration {
 	now := time.Now()
 	start := s.pace.ReserveN(now, unpacedBytes).DelayFrom(now)
 	end := start
 	for reserved := unpacedBytes; reserved < sizeBytes; reserved += unpacedBytes {
 		end = s.pace.ReserveN(now, unpacedBytes).DelayFrom(now)
 	}
-	wait.Sleep(ctx, start+rand.N(end-start+1))
-	return ctx.Err()
+	return start + rand.N(end-start+1)
+}
+
+// GetMaxEagerCheckpointBytes returns the value of that limit for shardCount shards: what their shares allow in a tenth of a second.
+func GetMaxEagerCheckpointBytes(shardCount int) int {
+	return max(restoreBytesPerSecond/shardCount/10, unpacedBytes)
 }
 
 // IsSlow reports whether a recent request was slow. The cause can be etcd, the network or this node.

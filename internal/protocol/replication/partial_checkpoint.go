@@ -1,0 +1,46 @@
+package replication
+
+import (
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
+)
+
+// The checkpoints of all shards take etcd seconds to store, and no insert needs them. A restore therefore publishes
+// a large one as partial, and its leader completes it between the appends. journal/partial-checkpoint.md has the measurements.
+
+// mayDeferCheckpoint reports whether the epoch can start before puts, its checkpoint, are written. An operator's flags
+// are rare, and the rules for their branches read the checkpoint.
+func (g *Group) mayDeferCheckpoint(decision Decision, puts []registry.KeyValue) bool {
+	limit := g.config.Limits.MaxEagerCheckpointBytes
+	return limit > 0 && registry.CountBytes(puts) > limit && decision.Source == FromJournal && !decision.Start.IsForced &&
+		g.config.FormatVersion.Get() >= clusterformat.Version4
+}
+
+// isCheckpointStepDue paces the steps that complete a partial checkpoint. Other checkpoints are paced by the log that they replace.
+func (g *Group) isCheckpointStepDue(maxBytes int) bool {
+	l, now := g.leadership, g.clock.Elapsed
+	if !l.writer.IsPartial() {
+		return true
+	}
+	if l.checks.checkpointStepAt == 0 {
+		stepBytes, _ := l.writer.CountPendingBytes(maxBytes)
+		l.checks.checkpointStepAt = now + g.config.ReserveRestoreBytes(stepBytes)
+	}
+	if now < l.checks.checkpointStepAt {
+		return false
+	}
+	l.checks.checkpointStepAt = 0
+	return true
+}
+
+// maskPartialRegistry returns e.Image, or a damaged one if its checkpoint is partial and its log does not continue the
+// newest journal. Nothing could then produce the manifest at its head.
+func (e *Evidence) maskPartialRegistry() *registry.Image {
+	if e.Image.Problem != nil || !e.Image.Head.IsPartial {
+		return e.Image
+	}
+	if newest := e.findNewestHistory(); newest.RegistryProblem != "" || e.Image.HasPosition(newest.Adopted) {
+		return e.Image
+	}
+	return &registry.Image{Records: e.Image.Records, Problem: registry.ErrPartial}
+}
