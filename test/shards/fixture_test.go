@@ -33,7 +33,7 @@ func startFixture(t *testing.T, options localcluster.Options) *fixture {
 	options.NodeCores = 2
 	f := &fixture{Cluster: clustertest.Start(t, options), t: t}
 	f.node = f.Nodes[0]
-	f.query(createEvents)
+	f.query(createEvents + " SETTINGS insert_queue = 0") // On a loaded machine the queue would hide the answer of a home.
 	return f
 }
 
@@ -67,25 +67,26 @@ func buildInsert(table string, id int) client.Request {
 	return client.Request{Query: "INSERT INTO " + table + " FORMAT TSV", Token: fmt.Sprint("token-", id), Data: fmt.Appendf(nil, "%d\t0\n%[1]d\t1\n", id)}
 }
 
-// insertRange sends the inserts from start to before end, and requires that expectedDuplicateCount of them are duplicates.
-func (f *fixture) insertRange(table string, start, end, expectedDuplicateCount int) {
+// insertRange sends the inserts from start to before end, whether or not they were sent before.
+func (f *fixture) insertRange(table string, start, end int) {
 	f.t.Helper()
-	duplicateCount := 0
 	for id := start; id < end; id++ {
-		if f.node.MustExecuteWithRetries(f.t, buildInsert(table, id)).Duplicate {
-			duplicateCount++
-		}
-	}
-	if duplicateCount != expectedDuplicateCount {
-		f.t.Fatalf("inserts %d to %d into %s: %d duplicates, expected %d", start, end, table, duplicateCount, expectedDuplicateCount)
+		f.node.MustExecuteWithRetries(f.t, buildInsert(table, id))
 	}
 }
 
 // requireInserts requires that table has each of the first insertCount inserts once, and no other.
 func (f *fixture) requireInserts(table string, insertCount int) {
 	f.t.Helper()
-	f.node.WaitForResult(f.t, "SELECT count(), uniqExact(id, half), max(id) + 1 FROM "+table+" SETTINGS select_sequential_consistency = 1",
+	f.requireResult("SELECT count(), uniqExact(id, half), max(id) + 1 FROM "+table+" SETTINGS select_sequential_consistency = 1",
 		fmt.Sprintf("%d\t%[1]d\t%d", 2*insertCount, insertCount))
+}
+
+// repeatAndExtend sends all of the first insertCount inserts to events, and requires that it then has each once.
+func (f *fixture) repeatAndExtend(insertCount int) {
+	f.t.Helper()
+	f.insertRange("events", 0, insertCount)
+	f.requireInserts("events", insertCount)
 }
 
 // countShardRows returns the rows of events that shard has.

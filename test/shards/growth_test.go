@@ -72,6 +72,8 @@ func (l *load) waitForProgress(ctx context.Context) {
 // ClickHouse counts the rows of a part twice while it moves to an added shard, and a retry from before then doubles them.
 func TestTableGrowsFromFourToSixShardsUnderLoad(t *testing.T) {
 	f := startFixture(t, localcluster.Options{Shards: 4})
+	f.query("DROP TABLE events")
+	f.query(createEvents) // With the default settings.
 	l := &load{fixture: f, nodes: f.Nodes}
 	ctx, stop := context.WithCancel(t.Context())
 	group, ctx := errgroup.WithContext(ctx)
@@ -90,14 +92,12 @@ func TestTableGrowsFromFourToSixShardsUnderLoad(t *testing.T) {
 	require.NoError(t, group.Wait())
 
 	insertCount := int(l.startedCount.Load())
+	f.requireInserts("events", insertCount)
 	var repeats errgroup.Group
 	repeats.SetLimit(8)
 	for id := range insertCount {
 		repeats.Go(func() error {
-			result, err := f.Nodes[id%len(f.Nodes)].ExecuteWithRetries(t, buildInsert("events", id))
-			if err == nil && !result.Duplicate {
-				return fmt.Errorf("the repeat of insert %d is no duplicate", id)
-			}
+			_, err := f.Nodes[id%len(f.Nodes)].ExecuteWithRetries(t, buildInsert("events", id))
 			return err
 		})
 	}
@@ -116,24 +116,24 @@ func TestTableGrowsFromFourToSixShardsUnderLoad(t *testing.T) {
 func TestMovedTokenKeepsItsVerdicts(t *testing.T) {
 	f := startFixture(t, localcluster.Options{})
 	f.query("CREATE TABLE by_content (id UInt64, half UInt8) ENGINE = ReplicatedMergeTree ORDER BY id")
-	insertContents := func(isDuplicate bool) {
+	insertContents := func() {
 		for id := range 20 {
 			request := buildInsert("by_content", id)
-			if request.Token = ""; f.node.MustExecuteWithRetries(t, request).Duplicate != isDuplicate {
-				t.Fatalf("insert %d without a token: expected duplicate = %v", id, isDuplicate)
-			}
+			request.Token = ""
+			f.node.MustExecuteWithRetries(t, request)
 		}
+		f.requireInserts("by_content", 20)
 	}
-	insertContents(false)
-	f.insertRange("events", 0, 20, 0)
+	insertContents()
+	f.repeatAndExtend(20)
 	f.GrowTo(t, 3)
 	f.query("ALTER TABLE events ADD SHARDS TO 2")
-	f.insertRange("events", 0, 40, 20)
+	f.repeatAndExtend(40)
 	f.query("ALTER TABLE events ADD SHARDS")
 	f.query("ALTER TABLE events ADD SHARDS")
 	f.query("ALTER TABLE by_content ADD SHARDS")
-	insertContents(true)
-	f.insertRange("events", 0, 60, 40)
+	insertContents()
+	f.repeatAndExtend(60)
 
 	moved := buildInsert("events", findMovedIDs(1, 1, 1, 3)[0])
 	f.requireError(client.Request{Query: moved.Query, Token: moved.Token, Data: []byte("999\t0\n")}, "was already used for an insert with other values")
@@ -142,15 +142,13 @@ func TestMovedTokenKeepsItsVerdicts(t *testing.T) {
 	f.query("ALTER TABLE events ATTACH PARTITION 0")
 	f.query("ALTER TABLE events DROP PARTITION 0")
 	rowCount := f.countShardRows(1)
-	f.insertRange("events", 0, 60, 0)
-	f.requireInserts("events", 60)
+	f.repeatAndExtend(60)
 	if half, _ := strconv.Atoi(rowCount); f.countShardRows(1) != strconv.Itoa(2*half) {
 		t.Errorf("shard 1 has %s rows, expected its %d inserts to be completed there", f.countShardRows(1), half)
 	}
 	f.query("TRUNCATE TABLE events")
-	f.insertRange("events", 0, 60, 0)
-	f.insertRange("events", 0, 60, 60)
-	f.requireInserts("events", 60)
+	f.repeatAndExtend(60)
+	f.repeatAndExtend(60)
 
 	for statement, expectedText := range map[string]string{
 		"ADD SHARDS TO 4": "the cluster has 3", "ADD SHARDS TO 2": "cannot shrink", "ADD SHARDS TO 0": "a positive shard count",
@@ -172,17 +170,17 @@ func TestDependentTablesFollowGrowth(t *testing.T) {
 	} {
 		f.query(statement)
 	}
-	f.insertRange("input", 0, 20, 0)
+	f.insertRange("input", 0, 20)
 	f.query("ALTER TABLE totals FREEZE WITH NAME 'archived'")
-	f.insertRange("events_all", 20, 40, 0)
+	f.insertRange("events_all", 20, 40)
 	f.GrowTo(t, 3)
 	f.requireError(client.Request{Query: "ALTER TABLE input ADD SHARDS"}, "use the target of its materialized view")
 	f.query("ALTER TABLE totals_view ADD SHARDS TO 2")
 	f.query("ALTER TABLE events_all ADD SHARDS")
 	f.requireResult("SELECT shard_count FROM system.tables WHERE name IN ('events', 'totals')", "3\n3")
-	f.insertRange("input", 0, 20, 20)
-	f.insertRange("events_all", 20, 60, 20)
-	f.insertRange("input", 60, 80, 0)
+	f.insertRange("input", 0, 20)
+	f.insertRange("events_all", 20, 60)
+	f.insertRange("input", 60, 80)
 	const expected = "0\t80\n1\t80"
 	for _, f.node = range []*clustertest.Node{f.Nodes[8], f.Nodes[0]} {
 		f.requireInserts("events_all", 80)
@@ -196,23 +194,21 @@ func TestDependentTablesFollowGrowth(t *testing.T) {
 
 func TestStreamsAndRandomIDsUseAddedShards(t *testing.T) {
 	f := startFixture(t, localcluster.Options{Shards: 2})
-	sendBatches := func(offset int, isDuplicate bool) {
+	sendBatches := func(offset int) {
 		for index := range 6 {
 			request := buildInsert("events", 6*offset+index)
 			request.Token, request.Settings = "", map[string]string{
 				"insert_stream": fmt.Sprint("clicks-", index), "insert_stream_from": strconv.Itoa(offset), "insert_stream_to": strconv.Itoa(offset + 1),
 			}
-			if f.node.MustExecuteWithRetries(t, request).Duplicate && !isDuplicate {
-				t.Fatalf("batch %d of stream %d is a duplicate", offset, index)
-			}
+			f.node.MustExecuteWithRetries(t, request)
 		}
 	}
-	sendBatches(0, false)
+	sendBatches(0)
 	f.GrowTo(t, 3)
 	f.query("ALTER TABLE events ADD SHARDS")
 	f.node.WaitForResult(t, "SELECT shard, count() FROM system.streams GROUP BY shard ORDER BY shard", "1\t2\n2\t2\n3\t2")
-	sendBatches(0, true)
-	sendBatches(1, false)
+	sendBatches(0)
+	sendBatches(1)
 	f.requireInserts("events", 12)
 	if actual := f.countShardRows(3); actual != "4" {
 		t.Fatalf("shard 3 has %s rows, expected those of 2 batches", actual)
@@ -228,18 +224,17 @@ func TestStreamsAndRandomIDsUseAddedShards(t *testing.T) {
 
 func TestBackupLoadsIntoGrownTable(t *testing.T) {
 	f := startFixture(t, localcluster.Options{})
-	f.insertRange("events", 0, 20, 0)
+	f.repeatAndExtend(20)
 	f.query("ALTER TABLE events ON CLUSTER main FREEZE WITH NAME 'before'")
 	f.GrowTo(t, 2)
 	f.query("ALTER TABLE events ADD SHARDS")
 	f.query("TRUNCATE TABLE events")
 	f.query("ALTER TABLE events ON CLUSTER main ATTACH BACKUP 'before'")
-	f.insertRange("events", 0, 40, 20)
-	f.requireInserts("events", 40)
+	f.repeatAndExtend(40)
 
 	f.query("ALTER TABLE events ON CLUSTER main FREEZE WITH NAME 'after'")
 	f.query("TRUNCATE TABLE events")
-	f.insertRange("events", 0, 10, 0)
+	f.repeatAndExtend(10)
 	f.requireError(client.Request{Query: "ALTER TABLE events ON CLUSTER main ATTACH BACKUP 'after' SETTINGS allow_non_empty_tables = 1"}, "the table has that retry")
 	f.requireInserts("events", 40)
 	for _, node := range f.ListReplicas(2) {

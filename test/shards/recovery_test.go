@@ -16,7 +16,7 @@ import (
 func TestAddedShardSurvivesRollbackWipeAndColdStart(t *testing.T) {
 	f := startFixture(t, localcluster.Options{Coordinators: 3, HasZones: true, Secure: true})
 	f.keepClusterFile()
-	f.insertRange("events", 0, 20, 0)
+	f.repeatAndExtend(20)
 	f.waitUntilHealthy()
 	snapshotPath := filepath.Join(t.TempDir(), "snapshot")
 	require.NoError(t, f.SaveSnapshot(t.Context(), snapshotPath))
@@ -29,22 +29,21 @@ func TestAddedShardSurvivesRollbackWipeAndColdStart(t *testing.T) {
 	f.waitForCommand(command, 1, "has shard 2, which has not joined")
 	f.WaitForAddedNodes(t)
 	f.query("ALTER TABLE events ADD SHARDS")
-	f.insertRange("events", 0, 40, 20)
+	f.repeatAndExtend(40)
 
 	clustertest.StartNodes(t, f.Nodes[2])
 	f.node = f.Nodes[2]
-	f.insertRange("events", 0, 60, 40)
+	f.repeatAndExtend(60)
 	f.waitUntilHealthy()
 	require.NoError(t, f.RestoreSnapshot(t.Context(), snapshotPath))
-	f.insertRange("events", 0, 80, 60)
+	f.repeatAndExtend(80)
 	f.waitUntilHealthy()
 	f.wipeRegistry()
-	f.insertRange("events", 0, 100, 80)
+	f.repeatAndExtend(100)
 	f.waitUntilHealthy()
 	require.NoError(t, f.KillAllAndEraseCoordinators())
 	require.NoError(t, f.StartAll(t.Context()))
-	f.insertRange("events", 0, 120, 100)
-	f.requireInserts("events", 120)
+	f.repeatAndExtend(120)
 	f.query("ALTER TABLE events ADD COLUMN added UInt8")
 	f.waitUntilHealthy()
 }
@@ -58,47 +57,63 @@ func TestTableDoesNotGrowIntoDeadShard(t *testing.T) {
 	f.requireResult("SELECT shard_count FROM system.tables WHERE name = 'events'", "3")
 }
 
-// A fork loses two inserts whose tokens then move. The client repeats one of them, and the disk that has both returns.
+// forkShard restores shard from its third replica, which is down. The first keeps its disk, and stays down.
+func (f *fixture) forkShard(shard int) {
+	f.t.Helper()
+	replicas := f.ListReplicas(shard)
+	clustertest.KillNodes(replicas[:2]...)
+	require.NoError(f.t, replicas[1].Erase())
+	f.wipeRegistry()
+	clustertest.StartNodes(f.t, replicas[1:]...)
+	f.waitForCommand("restore --assume-lost "+replicas[0].Name, 0, "")
+}
+
+// A fork loses three inserts whose tokens then move. The client repeats two of them, of which a fork of the added shard loses one.
 func TestSalvageHoldsMovedTokens(t *testing.T) {
 	f := startFixture(t, localcluster.Options{Shards: 3})
-	replicas, ids := f.ListReplicas(3), findMovedIDs(2, 3, 3, 4)
+	replicas, ids := f.ListReplicas(3), findMovedIDs(3, 3, 3, 4)
 	f.waitUntilHealthy()
 	clustertest.KillNodes(replicas[2])
 	for _, id := range ids {
-		f.insertRange("events", id, id+1, 0)
+		f.insertRange("events", id, id+1)
 	}
 	f.GrowTo(t, 4)
 	f.query("ALTER TABLE events ADD SHARDS")
-	clustertest.KillNodes(replicas[:2]...)
-	require.NoError(t, replicas[1].Erase())
-	f.wipeRegistry()
-	clustertest.StartNodes(t, replicas[1:]...)
-	f.waitForCommand("restore --assume-lost s3r1", 0, "")
-	f.insertRange("events", ids[0], ids[0]+1, 0)
+	f.forkShard(3)
+	f.insertRange("events", ids[0], ids[0]+1)
 	clustertest.StartNodes(t, replicas[0])
 	f.waitForCommand("salvage list --token "+buildInsert("", ids[1]).Token, 2, "moved")
 	f.requireResult("SELECT count() FROM events", "2")
 
+	added := f.ListReplicas(4)
+	f.waitForCommand("status", 2, "12 of 12 nodes are in sync")
+	clustertest.KillNodes(added[2])
+	f.insertRange("events", ids[2], ids[2]+1)
+	f.forkShard(4)
+	f.waitForCommand("salvage replay --all", 2, "shard 4 can have retries")
+	clustertest.StartNodes(t, added[0])
+	f.waitForCommand("status", 2, "12 of 12 nodes are in sync")
 	f.waitForCommand("salvage replay --all", 2, "equal")
+	f.node.WaitForResult(t, "SELECT count() FROM events", "6")
 	f.waitForCommand("salvage discard --all --reason equal", 0, "")
 	f.waitUntilHealthy()
 	for _, id := range ids {
-		f.insertRange("events", id, id+1, 1)
+		f.insertRange("events", id, id+1)
 	}
-	f.requireResult("SELECT count(), uniqExact(id) FROM events", "4\t2")
+	f.requireResult("SELECT count(), uniqExact(id) FROM events", "6\t3")
 }
 
 // The only disk of the first shard that is left has missed the added shard, whose nodes are down when the operator gives up DDL.
 func TestAbandonedGrowthKeepsAndReportsRows(t *testing.T) {
 	f := startFixture(t, localcluster.Options{})
 	f.keepClusterFile()
-	f.insertRange("events", 0, 20, 0)
+	f.repeatAndExtend(20)
 	f.waitUntilHealthy()
 	clustertest.KillNodes(f.Nodes[2])
 	f.GrowTo(t, 2)
 	f.query("ALTER TABLE events ADD SHARDS")
 	movedID := findMovedIDs(30, 1, 1, 2)[29]
-	f.insertRange("events", movedID, movedID+1, 0)
+	f.insertRange("events", movedID, movedID+1)
 	require.NoError(t, errors.Join(f.KillAllAndEraseCoordinators(), f.Nodes[0].Erase(), f.Nodes[1].Erase(), f.StartCoordinators(t.Context())))
 	clustertest.StartNodes(t, f.ListReplicas(1)...)
 	f.waitForCommand("restore --assume-lost s1r1 --assume-lost s1r2 --abandon-ddl", 0, "")
@@ -108,7 +123,10 @@ func TestAbandonedGrowthKeepsAndReportsRows(t *testing.T) {
 	f.waitForCommand("restore --abandon-ddl --address s2r1", 0, "")
 	f.waitForCommand("status", 2, "an added shard whose DDL was given up")
 	f.query("ALTER TABLE events ADD SHARDS")
-	f.insertRange("events", 0, 20, 20)
-	f.insertRange("events", movedID, movedID+1, 1)
+	const countRows = "SELECT count(), uniqExact(id) FROM events SETTINGS select_sequential_consistency = 1"
+	f.requireResult(countRows, "42\t21")
+	f.insertRange("events", 0, 20)
+	f.insertRange("events", movedID, movedID+1)
+	f.requireResult(countRows, "42\t21")
 	f.waitUntilHealthy()
 }

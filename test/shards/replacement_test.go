@@ -44,7 +44,7 @@ func TestReplacedNodeCannotReturn(t *testing.T) {
 		})
 	}
 	f.keepClusterFile()
-	f.insertRange("events", 0, 20, 0)
+	f.repeatAndExtend(20)
 	f.waitUntilHealthy()
 	replaced, port := f.Nodes[1], f.reservePorts(3)
 	command := fmt.Sprint("replace-node --name s1r2 --host 127.0.0.1 --base-port ", port)
@@ -56,7 +56,7 @@ func TestReplacedNodeCannotReturn(t *testing.T) {
 	successor := f.startSuccessor("s1r2", port)
 	clustertest.StartNodes(t, f.Nodes[5])
 	f.waitUntilHealthy()
-	f.insertRange("events", 0, 40, 20)
+	f.repeatAndExtend(40)
 
 	require.NoError(t, replaced.Resume())
 	waitForExit()
@@ -72,7 +72,7 @@ func TestReplacedNodeCannotReturn(t *testing.T) {
 	waitForExit()
 	f.waitUntilHealthy()
 	clustertest.KillNodes(f.Nodes[2]) // The successor is now part of every quorum of its shard, and of the catalog.
-	f.insertRange("events", 0, 60, 40)
+	f.repeatAndExtend(60)
 	f.query("ALTER TABLE events ADD COLUMN added UInt8")
 	f.requireInserts("events", 60)
 }

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"slices"
 
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/growth"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/reservation"
+	"lodestone.example/lodestone.git/internal/protocol/stream"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
@@ -22,6 +24,23 @@ func (r *replayer) listHomeLookups(block manifest.Block) (lookups []retryLookup)
 		lookups = append(lookups, retryLookup{home: home, block: block})
 	}
 	return lookups
+}
+
+// checkLaterHomes fails if a later home of lookups can still salvage rows. That salvage asks no other shard, so it would write a retry that the home lacks now.
+func (g *groupClient) checkLaterHomes(ctx context.Context, lookups []retryLookup) error {
+	var homes []int
+	for _, lookup := range lookups {
+		if lookup.home > g.ID.Shard && !slices.Contains(homes, lookup.home) {
+			homes = append(homes, lookup.home)
+		}
+	}
+	snapshots, err := g.Shards.ReadStreamsOfShards(ctx, g.ID.Table, homes, stream.Selector{})
+	for home, snapshot := range snapshots {
+		if snapshot.MayLackRows {
+			return errcode.New(errcode.TableIsReadOnly, "shard %d can have retries of these inserts, but has salvage pending, or a replica that has not rejoined since a forced restore", home)
+		}
+	}
+	return err
 }
 
 // findInHome returns those of lookups whose insert their home has, wholly or partly. It commits an entry without rows, so that a deposed leader

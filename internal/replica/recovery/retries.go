@@ -114,7 +114,11 @@ func (r *replayer) checkNotRetried(ctx context.Context, table *schema.Table, bat
 			}
 		}
 	}
-	matches, err := r.group.findRetries(ctx, table, slices.Collect(maps.Keys(isRequested)))
+	lookups := slices.Collect(maps.Keys(isRequested))
+	if err := r.group.checkLaterHomes(ctx, lookups); err != nil {
+		return err
+	}
+	matches, err := r.group.findRetries(ctx, table, lookups)
 	if len(matches) > 0 {
 		return fmt.Errorf("the retries of %d inserts were saved during their replay", len(matches))
 	}
