@@ -72,6 +72,8 @@ The first three rows have starts that divide a minute. In the drill's seed each 
 - A bound at the present divides its minute, but no covered row follows it. The ranges of the partition prove that, and the replica then takes that minute from the states.
   The rows that a panel reads fell from 244,000 to 53,000. One row with a future time in today's partition ends this for the day.
 - The rest is flat: the first minute's rows, three scans with their own compiled filters, and 20% of garbage collection.
-- The build of `uniqHLL12` uses the log of `uniq`. It is 22% of a node's samples in a drain, a third of that in the hash table. Runs do not help, because those of a new part have about three rows.
+- The build of `uniqHLL12` uses the log of `uniq`. It was 22% of a node's samples in a drain. The runs of a new part have about three rows, too few for the accumulators, but the
+  hash table now skips the repeats of a key of two words, and has its own loops for such keys. Its share of `BenchmarkBuild` fell from 44% to 30%.
+- The first drill on an idle machine took twice as long with the rollup, 17 s against 8 s. The states of the seed, which has 11 million groups, were still being built in the drain.
 
 Reading this code showed a wrong answer. The snapshot of a view's recent inserts omits partitions, and kept the cache of bounds that is indexed by all of them.

@@ -120,6 +120,12 @@ func packField[T unsigned](packer fieldPacker, field bitField, values []T, step 
 		}
 		return
 	}
+	if packer.stride == 2 && packer.nulls == nil && step == 1 {
+		for row, value := range values {
+			words[2*row] |= uint64(value) << shift
+		}
+		return
+	}
 	for row := 0; row*step < len(values); row++ {
 		if packer.nulls == nil || packer.nulls[row] == 0 {
 			words[row*packer.stride] |= uint64(values[row*step]) << shift

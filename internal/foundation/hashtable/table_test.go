@@ -132,3 +132,30 @@ func TestLargeStringTableKeepsIDs(t *testing.T) {
 		}
 	}
 }
+
+func TestShortRunsOfTwoWordsKeepIDs(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	table, expected := New([]*column.Type{column.UInt64, column.UInt64}), map[[2]uint64]uint32{}
+	for _, rowCount := range []int{1, 127, 128, 129, 8192} {
+		var first, second []uint64
+		var key [2]uint64
+		for range rowCount {
+			key[random.IntN(2)] ^= random.Uint64N(2) << (9 * random.IntN(8))
+			first, second = append(first, key[0]), append(second, key[1])
+		}
+		keys := []column.Vector{column.NewFixed(first...), column.NewFixed(second...)}
+		ids := table.Insert(keys, rowCount).GetRowIDs()
+		for row, id := range ids {
+			key := [2]uint64{first[row], second[row]}
+			if _, isKnown := expected[key]; !isKnown {
+				expected[key] = uint32(len(expected))
+			}
+			if id != expected[key] {
+				t.Fatalf("row %d of %d has ID %d, expected %d", row, rowCount, id, expected[key])
+			}
+		}
+		if foundIDs := table.NewFinder().Find(keys, rowCount); !slices.Equal(foundIDs, ids) {
+			t.Fatalf("Find and Insert disagree for %d rows", rowCount)
+		}
+	}
+}

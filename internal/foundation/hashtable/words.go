@@ -29,6 +29,10 @@ func (t *wordTable) insert(ids []uint32, keys []uint64) {
 	if t.width == 1 && insertDirect(t, ids, keys) {
 		return
 	}
+	if t.width == 2 {
+		t.insertTwoWords(ids, keys)
+		return
+	}
 	var hashes [probeBatchRows]uint64
 	for start := 0; start < len(ids); start += probeBatchRows {
 		end := min(start+probeBatchRows, len(ids))
@@ -42,6 +46,54 @@ func (t *wordTable) insert(ids []uint32, keys []uint64) {
 			t.insertWide(ids[start:end], batchKeys, batchHashes)
 		}
 	}
+}
+
+// insertTwoWords looks up only the first of adjacent equal keys. Sorted rows have many, even if their runs are too short for an Assignment.
+func (t *wordTable) insertTwoWords(ids []uint32, keys []uint64) {
+	var distinct [2 * probeBatchRows]uint64
+	var hashes [probeBatchRows]uint64
+	var distinctIDs [probeBatchRows]uint32
+	for start := 0; start < len(ids); start += probeBatchRows {
+		batchIDs := ids[start:min(start+probeBatchRows, len(ids))]
+		count := listRunKeys(&distinct, batchIDs, keys[2*start:])
+		for index := range hashes[:count] {
+			hashes[index] = hashWord(hashWord(distinct[2*index]) ^ distinct[2*index+1])
+		}
+		t.reserveKeys(count)
+		t.prefetchSlots(hashes[:count])
+		slots, stored, shift, mask := t.slots, t.keys, t.shift&63, uint64(len(t.slots)-1)
+		for index, hash := range hashes[:count] {
+			first, second := distinct[2*index], distinct[2*index+1]
+			for position := hash >> shift; ; position = (position + 1) & mask {
+				slot := slots[position]
+				if slot == 0 {
+					distinctIDs[index], stored = uint32(len(stored)/2), append(stored, first, second)
+					slots[position] = hash&tagMask | uint64(len(stored)/2)
+					break
+				}
+				if id := uint32(slot) - 1; (slot^hash)&tagMask == 0 && stored[2*int(id)] == first && stored[2*int(id)+1] == second {
+					distinctIDs[index] = id
+					break
+				}
+			}
+		}
+		t.keys, t.count = stored, len(stored)/2
+		for row, index := range batchIDs {
+			batchIDs[row] = distinctIDs[index%probeBatchRows]
+		}
+	}
+}
+
+// listRunKeys copies the key of each run to distinct, sets the index of each row's run, and returns the run count. No branch depends on the keys.
+func listRunKeys(distinct *[2 * probeBatchRows]uint64, runIndexes []uint32, keys []uint64) int {
+	index, first, second := uint32(0), keys[0], keys[1]
+	for row := range runIndexes {
+		difference := (keys[2*row] ^ first) | (keys[2*row+1] ^ second)
+		index += uint32((difference | -difference) >> 63)
+		first, second = keys[2*row], keys[2*row+1]
+		distinct[index%probeBatchRows*2], distinct[index%probeBatchRows*2+1], runIndexes[row] = first, second, index
+	}
+	return int(index) + 1
 }
 
 func (t *wordTable) reserveKeys(extraCount int) {

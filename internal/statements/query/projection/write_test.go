@@ -10,9 +10,9 @@ import (
 	"lodestone.example/lodestone.git/internal/storage/part/parttest"
 )
 
-// BenchmarkBuild builds the rollup of the drill from unmerged parts of 40,000 rows.
+// BenchmarkBuild builds the rollup of the drill from unmerged parts of 10,000 rows.
 func BenchmarkBuild(b *testing.B) {
-	const partCount, partRows = 50, 40_000
+	const partCount, partRows = 300, 10_000
 	p := newTestPartition(b, 1)
 	p.table = parttest.NewEventsTable()
 	p.table.Projections = []schema.Projection{{Name: "minutes", Query: "SELECT advertiser_id, campaign_id, event_date, toStartOfMinute(event_time), " +
