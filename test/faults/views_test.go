@@ -137,6 +137,10 @@ func TestInsertOfMissedArchiveIsHeld(t *testing.T) {
 	f.requireCounts("[(0,2),(1,2)]", "4")
 	f.query(f.survivor, archiveView)
 	f.requireCounts("[(0,2),(1,2)]", "4")
+	f.query(f.survivor, "CREATE MATERIALIZED VIEW copy ENGINE = MergeTree ORDER BY batch POPULATE AS SELECT batch FROM source")
+	if rowCount := f.queryNumber(f.survivor, "SELECT count() FROM copy"); rowCount != 4 {
+		t.Errorf("a later view with POPULATE has %d rows, expected 4", rowCount)
+	}
 }
 
 // All nodes lose the steps of an archive from their catalogs, and keep its rows.

@@ -28,6 +28,7 @@ type Rollup struct {
 	CanFail bool `json:"can_fail,omitempty"`
 	// These are versions of the source. FirstVersion is that of the view's creation, or 0 with POPULATE.
 	FirstVersion    uint64 `json:"first_version,omitempty"`
+	PopulateVersion uint64 `json:"populate_version,omitempty"` // That of the creation, with POPULATE.
 	ArchivedVersion uint64 `json:"archived_version,omitempty"`
 	PendingVersion  uint64 `json:"pending_version,omitempty"` // 0 between archives.
 	// MayBeFinished says that a forced generation can have given up the end of the pending archive, and a drop after it.
@@ -38,6 +39,8 @@ type Rollup struct {
 type InsertRange struct {
 	First, Start uint64
 	End          uint64 // 0 means none.
+	// Populate is a Rollup.PopulateVersion. Below it, the range also has the inserts that older views had counted before a replay.
+	Populate uint64 `json:",omitempty"`
 }
 
 // Contains takes the version of an insert, and its version before a replay or 0. The replay of an insert from before the view
@@ -48,12 +51,12 @@ func (r InsertRange) Contains(version, replacedVersion uint64) bool {
 
 // GetDerivedRange returns the inserts from which a read of the target derives rows.
 func (r Rollup) GetDerivedRange() InsertRange {
-	return InsertRange{First: r.FirstVersion, Start: r.ArchivedVersion}
+	return InsertRange{First: r.FirstVersion, Start: r.ArchivedVersion, Populate: r.PopulateVersion}
 }
 
 // GetPendingRange returns the inserts of the pending archive.
 func (r Rollup) GetPendingRange() InsertRange {
-	return InsertRange{First: r.FirstVersion, Start: r.ArchivedVersion, End: r.PendingVersion}
+	return InsertRange{First: r.FirstVersion, Start: r.ArchivedVersion, End: r.PendingVersion, Populate: r.PopulateVersion}
 }
 
 // MaximumArchiveSlices bounds the inserts into which a shard divides one archive, because an insert has a limited number of partitions.

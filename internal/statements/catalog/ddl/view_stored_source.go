@@ -36,7 +36,9 @@ func (p *planner) defineStoredSourceView(view *schema.Table, statement *sql.Crea
 		ViewUUID: view.UUID, ViewName: GetName(view).String(), Query: view.View.Query,
 		SourceUUID: source.UUID, SourceDatabase: source.Database, SourceName: source.Name, TargetUUID: target.UUID,
 	}
-	if !statement.Populate {
+	if statement.Populate {
+		rollup.PopulateVersion = source.Version
+	} else {
 		rollup.FirstVersion, rollup.ArchivedVersion = source.Version, source.Version
 	}
 	if source.Rollups == nil { // An insert that was planned earlier would not insist on its version.

@@ -17,7 +17,7 @@ func SelectRange(snapshot *part.Snapshot, inserts schema.InsertRange) *part.Snap
 			return []bool{}, err
 		}
 		return file.MapInserts(func(insert part.Insert) bool {
-			return !insert.IsCounted && inserts.Contains(insert.TableVersion, insert.SourceVersion)
+			return (!insert.IsCounted || insert.TableVersion < inserts.Populate) && inserts.Contains(insert.TableVersion, insert.SourceVersion)
 		})
 	})
 	return &result
