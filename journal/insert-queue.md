@@ -32,7 +32,11 @@ Without the last option, a query waits for the backlog of a slow shard, and gets
 
 A fixed timeout would queue everything in a saturated cluster, and double the bytes that it writes. So slowness is relative to the
 median of the other shards, and at most a quarter of them are bypassed for it. A node that hears from no shard blames none.
-A bypass lasts until the deliveries have caught up, because direct inserts would otherwise compete with them, and find the shard slow again.
+
+**Wrong guess: latency shows a slow shard.** Loaders that send in order collect at the weakest shard, so its latency is always many times the median.
+On 120 machines without a fault, that rule began 1,356 bypasses in 40 s and queued 5% of the inserts. The drain was no faster, and the dashboard p99 rose from
+2-5 s to 23 s, because a bypass lasted until the deliveries had caught up, which the weakest shard never did. Now the probe also returns the rows that the
+leader has committed in the last second, and a bypass ends by time.
 
 ## What the simulator and the tests found
 

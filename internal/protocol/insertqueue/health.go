@@ -14,6 +14,7 @@ type Answer struct {
 	IsTransient bool
 	// LacksOnlyReplica says that TableIsReadOnly is for an absent replica, and not for the registry.
 	LacksOnlyReplica bool
+	Rates            // Of a leader.
 }
 
 // Availability is the state of a group, as a node that is no replica of it sees that.
@@ -44,24 +45,30 @@ func Assess(answers []Answer) Availability {
 const (
 	sampleCount, minSampleCount = 64, 16
 	sampleLifetime              = 30 * time.Second
-	// A shard is slow if one insert has waited for minStall, or if the last streakLength took minSlowLatency, and either is
+	// A shard is suspect if one insert has waited for minStall, or if the last streakLength took minSlowLatency, and either is
 	// slowFactor times the median of the other shards.
 	minStall       = time.Second
 	minSlowLatency = 100 * time.Millisecond
 	streakLength   = 4
 	slowFactor     = 6
+	// A suspect shard is slow if one connection to a usual shard saves connectionRateFactor times as many rows as all connections to it,
+	// or if another shard has lately saved peakRateFactor times as many. The present rate of that shard follows the slowest.
+	connectionRateFactor, peakRateFactor = 2, 4
 	// A latency counts once for each latencyUnitBytes of its insert.
 	latencyUnitBytes = 4 << 20
 	// At most one in slowShardDivisor shards, and at least one, is bypassed for being slow.
 	slowShardDivisor = 4
-	// A slow shard is bypassed for minBypassTime, which doubles up to maxBypassTime while it is found slow again within that time.
+	// A slow shard is bypassed for minBypassTime, which grows up to maxBypassTime while it is found slow again within relapseTimeout.
 	minBypassTime, maxBypassTime = 2 * time.Second, 32 * time.Second
+	relapseTimeout               = 5 * time.Second
+	bypassTimeFactor             = 8
 )
 
 type sample struct {
-	shard   int
-	latency time.Duration
-	endedAt time.Time
+	shard         int
+	latency       time.Duration
+	endedAt       time.Time
+	rowsPerSecond float64
 }
 
 // Latencies is the recent inserts of one class that one node has saved in their homes. The zero value has none.
@@ -76,10 +83,11 @@ func scaleLatency(latency time.Duration, sizeBytes int64) time.Duration {
 	return time.Duration(float64(latency) / max(float64(sizeBytes)/latencyUnitBytes, 1))
 }
 
-// Record adds an insert of sizeBytes that shard has saved. It reports whether the recent ones show that shard to be slow.
-func (l *Latencies) Record(now time.Time, shard int, latency time.Duration, sizeBytes int64) (isSlow bool) {
+// Record adds an insert that shard has saved. It reports whether the recent ones make that shard suspect.
+func (l *Latencies) Record(now time.Time, shard int, latency time.Duration, sizeBytes int64, rowCount uint64) (isSuspect bool) {
+	rowsPerSecond := float64(rowCount) / max(latency, 1).Seconds()
 	latency = scaleLatency(latency, sizeBytes)
-	l.samples[l.nextIndex], l.nextIndex = sample{shard, latency, now}, (l.nextIndex+1)%sampleCount
+	l.samples[l.nextIndex], l.nextIndex = sample{shard, latency, now, rowsPerSecond}, (l.nextIndex+1)%sampleCount
 	if latency < minSlowLatency {
 		delete(l.streaks, shard)
 		return false
@@ -93,30 +101,46 @@ func (l *Latencies) Record(now time.Time, shard int, latency time.Duration, size
 	return len(streak) == streakLength && l.exceedsOthers(now, shard, slices.Min(streak))
 }
 
-// IsStalled reports whether an insert of sizeBytes that has waited for waitTime shows shard to be slow.
+// IsStalled reports whether an insert of sizeBytes that has waited for waitTime makes shard suspect.
 func (l *Latencies) IsStalled(now time.Time, shard int, waitTime time.Duration, sizeBytes int64) bool {
 	waitTime = scaleLatency(waitTime, sizeBytes)
 	return waitTime >= minStall && l.exceedsOthers(now, shard, waitTime)
 }
 
 func (l *Latencies) exceedsOthers(now time.Time, shard int, latency time.Duration) bool {
-	median := l.GetMedian(now, shard)
-	return median > 0 && latency >= slowFactor*median
+	median := l.computeMedian(now, shard, func(s sample) float64 { return float64(max(s.latency, 1)) })
+	return median > 0 && float64(latency) >= slowFactor*median
 }
 
-// GetMedian returns the median latency of the shards other than excluded, or 0 if they have too few recent inserts.
-func (l *Latencies) GetMedian(now time.Time, excluded int) time.Duration {
-	latencies := make([]time.Duration, 0, sampleCount)
+// GetMinThroughput returns a rate in rows per second below which a suspect shard is slow.
+//
+// Loaders that send in order collect at the weakest shard of a saturated cluster, so its latency is always high. It saves as many
+// rows as the others, and would have to take the queued ones too.
+func (l *Latencies) GetMinThroughput(now time.Time, shard int) float64 {
+	return l.computeMedian(now, shard, func(s sample) float64 { return s.rowsPerSecond }) / connectionRateFactor
+}
+
+// IsSlow reports whether a suspect shard, whose replicas have given answers, is slow. otherAnswers are those of another shard.
+func IsSlow(answers, otherAnswers []Answer, minThroughput float64) bool {
+	for _, other := range otherAnswers {
+		minThroughput = max(minThroughput, float64(other.PeakRowsPerSecond)/peakRateFactor)
+	}
+	return Assess(answers) == Available && !slices.ContainsFunc(answers, func(a Answer) bool { return float64(a.RowsPerSecond) >= minThroughput })
+}
+
+// computeMedian returns that of the shards other than excluded, or 0 if they have too few recent inserts.
+func (l *Latencies) computeMedian(now time.Time, excluded int, getValue func(sample) float64) float64 {
+	values := make([]float64, 0, sampleCount)
 	for _, s := range l.samples {
 		if s.shard != 0 && s.shard != excluded && now.Sub(s.endedAt) < sampleLifetime {
-			latencies = append(latencies, s.latency)
+			values = append(values, getValue(s))
 		}
 	}
-	if len(latencies) < minSampleCount {
+	if len(values) < minSampleCount {
 		return 0
 	}
-	slices.Sort(latencies)
-	return max(latencies[len(latencies)/2], 1)
+	slices.Sort(values)
+	return values[len(values)/2]
 }
 
 // Forget discards the streak of shard, whose bypass has ended.
@@ -129,8 +153,8 @@ func MayBypassSlowShard(bypassedCount, shardCount int) bool {
 
 // GetBypassTime returns the least duration of the bypass of a slow shard, whose last one had previousTime and ended idleTime ago.
 func GetBypassTime(previousTime, idleTime time.Duration) time.Duration {
-	if idleTime > maxBypassTime {
+	if idleTime > relapseTimeout {
 		return minBypassTime
 	}
-	return min(max(2*previousTime, minBypassTime), maxBypassTime)
+	return min(max(bypassTimeFactor*previousTime, minBypassTime), maxBypassTime)
 }

@@ -60,7 +60,7 @@ func countSlowVerdicts(getLatency func(shard int, elapsed time.Duration) time.Du
 	for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += 10 * time.Millisecond {
 		shard, now := 1+random.IntN(20), time.Unix(0, 0).Add(elapsed)
 		latency := time.Duration(float64(getLatency(shard, elapsed)) * (0.5 + 1.5*random.Float64()))
-		if latencies.IsStalled(now, shard, latency, 1) || latencies.Record(now, shard, latency, 1) {
+		if latencies.IsStalled(now, shard, latency, 1) || latencies.Record(now, shard, latency, 1, 1) {
 			counts[shard]++
 		}
 	}
@@ -89,13 +89,45 @@ func TestLargeInsertIsNoStall(t *testing.T) {
 	var latencies Latencies
 	now := time.Unix(0, 0)
 	for range minSampleCount {
-		latencies.Record(now, 1, 10*time.Millisecond, 1)
+		latencies.Record(now, 1, 10*time.Millisecond, 1, 1)
 	}
 	if !latencies.IsStalled(now, 2, 2*minStall, latencyUnitBytes) || latencies.IsStalled(now, 2, 2*minStall, 10*latencyUnitBytes) {
 		t.Error("the size of an insert does not scale its wait")
 	}
 	if latencies.IsStalled(now.Add(sampleLifetime), 2, time.Hour, 1) {
 		t.Error("a shard is slow in comparison with expired samples")
+	}
+}
+
+func TestWeakestShardOfSaturatedClusterIsNotSlow(t *testing.T) {
+	const batchRowCount = 10_000
+	var latencies Latencies
+	now := time.Unix(0, 0)
+	for range minSampleCount {
+		latencies.Record(now, 1, 50*time.Millisecond, 1, batchRowCount)
+	}
+	// The shard saves a batch in each interval for 10 s. Then it is idle for idleTime.
+	probe := func(interval, idleTime time.Duration) []Answer {
+		var throughput Throughput
+		for elapsed := time.Duration(0); elapsed < 10*time.Second; elapsed += interval {
+			throughput.Add(elapsed, batchRowCount)
+		}
+		return []Answer{{Code: errcode.TableIsReadOnly, IsTransient: true}, {Rates: throughput.GetRates(10*time.Second + idleTime)}}
+	}
+	busy := 15 * time.Millisecond
+	for name, test := range map[string]struct {
+		answers, otherAnswers []Answer
+		expected              bool
+	}{
+		"half the rate of the other":      {probe(2*busy, 0), probe(busy, 0), false},
+		"a fifth of the other's peak":     {probe(5*busy, 0), probe(busy, 5*time.Second), true},
+		"a fifth of an expired peak":      {probe(5*busy, 0), probe(busy, 2*peakDuration), false},
+		"a fifth of one usual connection": {probe(250*time.Millisecond, 0), nil, true},
+		"stalled":                         {probe(busy, time.Second), probe(busy, time.Second), true},
+	} {
+		if actual := IsSlow(test.answers, test.otherAnswers, latencies.GetMinThroughput(now, 2)); actual != test.expected {
+			t.Errorf("%s: IsSlow = %v", name, actual)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@
 //
 //	placement.go  where an insert is queued, and under which ID
 //	health.go     when a node bypasses a home
+//	throughput.go what a leader reports for that decision
 //	delivery.go   what a leader delivers, and when it may remove that. replay.Destination converts the inserts.
 //	reads.go      whether the snapshots of a query can lack a queued insert
 package insertqueue

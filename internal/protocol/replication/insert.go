@@ -92,5 +92,8 @@ func (g *Group) commitTicket(id uint64, request *Commit) {
 	if l.proposals.insertedAt = g.clock.Elapsed; insert != nil {
 		g.pauseWindowClock(0)
 	}
+	for index := 0; insert != nil && !request.IsDelivery && index < len(insert.Parts); index++ {
+		l.throughput.Add(g.clock.Elapsed, insert.Parts[index].RowCount)
+	}
 	g.propose(&manifest.Entry{Insert: insert}, waiter{id: id, rows: existing})
 }

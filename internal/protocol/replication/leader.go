@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/identity/window"
+	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/protocol/reservation"
@@ -45,6 +46,7 @@ type leadership struct {
 	merges          mergeState
 	restore         restoreState
 	handover        *handover
+	throughput      insertqueue.Throughput
 	inSyncSince     time.Duration // Of the preferred leader.
 	leastImpairedAt time.Duration // When no less impaired successor existed last.
 }

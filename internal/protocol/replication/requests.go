@@ -40,8 +40,9 @@ type Request struct {
 // Commit logs parts that two replicas have staged. See reservation.Tickets.Commit.
 // Duplicates and conflicts are committed too, so that a deposed leader cannot answer for them from old state.
 type Commit struct {
-	Ticket manifest.Ticket `cbor:"1,keyasint,omitzero"`
-	Insert manifest.Insert `cbor:"2,keyasint,omitzero"`
+	Ticket     manifest.Ticket `cbor:"1,keyasint,omitzero"`
+	Insert     manifest.Insert `cbor:"2,keyasint,omitzero"`
+	IsDelivery bool            `cbor:"80,keyasint,omitempty"` // From the insert queue.
 }
 
 // Drop removes parts whose TTL has passed under the schema of Version.
@@ -106,6 +107,8 @@ type Reply struct {
 	// Backlogs answers Read.ListsBacklogs.
 	Backlogs         []insertqueue.Backlog `cbor:"80,keyasint,omitempty"`
 	LacksOnlyReplica bool                  `cbor:"81,keyasint,omitempty"` // See Decision.
+	// Rates answers an empty request.
+	Rates insertqueue.Rates `cbor:"82,keyasint,omitzero"`
 	// ReservedIndex is the last applied index at a Reserve.
 	ReservedIndex uint64 `cbor:"41,keyasint,omitempty"`
 	// SalvageLookupTicket answers a Reserve with the ticket of the leader's last SalvageLookup, or its epoch and sequence 0.
@@ -162,7 +165,7 @@ func (g *Group) Submit(id uint64, request *Request) {
 		if request.HasStagingFailed {
 			g.pauseWindowClock(refusalPause)
 		}
-		g.reply(id, Reply{})
+		g.reply(id, Reply{Rates: g.leadership.throughput.GetRates(g.clock.Elapsed)})
 	}
 }
 

@@ -63,6 +63,7 @@ type InsertRequest struct {
 	IsThrottled bool
 	// IsBackfill makes it wait sooner, and also for a third replica that is behind.
 	IsBackfill bool
+	IsDelivery bool // From the insert queue.
 	// Build returns one part for each partition of the selected rows. It is called again after a failover
 	// or a race. release, which can be nil, runs when the parts are no longer read, possibly after Insert returns.
 	Build func(ctx context.Context, selections []Selection) (parts []Part, release func(), err error)
@@ -195,7 +196,9 @@ func (i *insertRun) attempt(ctx context.Context) (replication.Reply, error) {
 		go i.releaseTicket(context.WithoutCancel(ctx), i.group, grant.Ticket, err == nil)
 		return reply, err
 	}
-	reply = i.submit(ctx, i.group, replication.Request{Commit: i.decisions.CreateCommit(grant, parts)})
+	commit := i.decisions.CreateCommit(grant, parts)
+	commit.IsDelivery = i.IsDelivery
+	reply = i.submit(ctx, i.group, replication.Request{Commit: commit})
 	i.decisions.HandleCommitReply(reply)
 	return reply, nil
 }

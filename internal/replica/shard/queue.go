@@ -71,7 +71,7 @@ func (c *Client) AskReplicas(group manifest.GroupID) <-chan insertqueue.Answer {
 		defer close(answers)
 		for range topology.ReplicaCount {
 			if reply := <-replies; reply != nil {
-				answers <- insertqueue.Answer{Code: reply.Code, IsTransient: reply.IsTransient, LacksOnlyReplica: reply.LacksOnlyReplica}
+				answers <- insertqueue.Answer{Code: reply.Code, IsTransient: reply.IsTransient, LacksOnlyReplica: reply.LacksOnlyReplica, Rates: reply.Rates}
 			}
 		}
 	}()

@@ -2,6 +2,8 @@ package ingest
 
 import (
 	"context"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -9,7 +11,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
@@ -18,9 +19,6 @@ const (
 	// A shard is probed after each watchInterval for which an insert waits for it. Its replicas have probeTimeout to answer.
 	watchInterval = 250 * time.Millisecond
 	probeTimeout  = 500 * time.Millisecond
-	// A bypass ends once the deliveries take less than maxDeliveryLag, or deliveryLagFactor times a usual insert.
-	maxDeliveryLag    = time.Second
-	deliveryLagFactor = 2
 	// bypassIdleTimeout ends a bypass that no insert uses.
 	bypassIdleTimeout = time.Minute
 	headCheckTimeout  = 3 * time.Second
@@ -29,7 +27,6 @@ const (
 // QueueShards is the part of *shard.Client that decides about a bypass.
 type QueueShards interface {
 	AskReplicas(group manifest.GroupID) <-chan insertqueue.Answer
-	ReadBacklogs(ctx context.Context, group manifest.GroupID) (manifest.Position, []insertqueue.Backlog, error)
 }
 
 // shardMonitor decides which shards of one table the inserts of this node bypass. Package insertqueue has its rules.
@@ -50,9 +47,9 @@ type monitoredShard struct {
 	direct       context.Context
 	cancelDirect context.CancelFunc
 	isDown       bool // The cause of the bypass is not only slowness.
+	wasSuspect   bool // At probedAt.
 	probedAt     time.Time
-	// queueShard has queued an insert for the shard at queuedAt. The last bypass was for at least bypassTime, and ended at resumedAt.
-	queueShard          int
+	// The last bypass was for at least bypassTime, and ended at resumedAt.
 	queuedAt, resumedAt time.Time
 	bypassTime          time.Duration
 }
@@ -67,12 +64,17 @@ func (m *shardMonitor) getShard(shardNumber int) *monitoredShard {
 	return m.shards[shardNumber]
 }
 
-// getLatencies runs under the mutex.
-func (m *shardMonitor) getLatencies(l *lane) *insertqueue.Latencies {
+// checkSuspect returns the argument for examineShard: 0, unless isSuspect holds for the latencies of l.
+func (m *shardMonitor) checkSuspect(l *lane, shardNumber int, isSuspect func(*insertqueue.Latencies) bool) (minThroughput float64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	if m.latencies[l] == nil {
 		m.latencies[l] = &insertqueue.Latencies{}
 	}
-	return m.latencies[l]
+	if !isSuspect(m.latencies[l]) {
+		return 0
+	}
+	return m.latencies[l].GetMinThroughput(time.Now(), shardNumber)
 }
 
 func (m *shardMonitor) getGroup(shardNumber int) manifest.GroupID {
@@ -90,37 +92,46 @@ func (m *shardMonitor) isBypassed(shardNumber int) bool {
 	return m.getDirectContext(shardNumber).Err() != nil
 }
 
-// examineShard begins the bypass of a shard that is down, or that isSlow. Concurrent callers share a probe.
-func (m *shardMonitor) examineShard(shardNumber, shardCount int, isSlow bool) {
+// examineShard begins the bypass of a shard that is down, or slow. minThroughput is 0 unless it is suspect. Concurrent callers share a probe.
+func (m *shardMonitor) examineShard(shardNumber, shardCount int, minThroughput float64) {
 	m.mutex.Lock()
 	s := m.getShard(shardNumber)
-	isSlow = isSlow && insertqueue.MayBypassSlowShard(m.bypassedCount, shardCount)
-	isDue := s.direct.Err() == nil && (isSlow || time.Since(s.probedAt) >= watchInterval/2)
+	isSuspect := minThroughput > 0 && insertqueue.MayBypassSlowShard(m.bypassedCount, shardCount)
+	isDue := s.direct.Err() == nil && (isSuspect && !s.wasSuspect || time.Since(s.probedAt) >= watchInterval/2)
 	m.mutex.Unlock()
 	if !isDue {
 		return
 	}
 	_, _, _ = m.probes.Do(m.getGroup(shardNumber).String(), func() (any, error) {
-		availability := m.probeShard(shardNumber, shardCount)
-		isSlow = isSlow && availability == insertqueue.Available && m.checkHead(shardNumber, time.Now()) == nil
+		var otherChannel <-chan insertqueue.Answer
+		if others := m.listOtherShards(shardNumber, shardCount); isSuspect && len(others) > 0 {
+			otherChannel = m.config.QueueShards.AskReplicas(m.getGroup(others[rand.IntN(len(others))]))
+		}
+		answers := m.probeShard(shardNumber, shardCount)
+		isSlow := otherChannel != nil && insertqueue.IsSlow(answers, collectAnswers(nil, otherChannel, watchInterval/2), minThroughput) && m.checkHead(shardNumber, time.Now()) == nil
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		s.probedAt = time.Now()
-		if s.direct.Err() == nil && (availability == insertqueue.Unavailable || isSlow && insertqueue.MayBypassSlowShard(m.bypassedCount, shardCount)) {
+		s.probedAt, s.wasSuspect = time.Now(), isSuspect
+		if s.direct.Err() == nil && (insertqueue.Assess(answers) == insertqueue.Unavailable || isSlow && insertqueue.MayBypassSlowShard(m.bypassedCount, shardCount)) {
 			m.beginBypass(shardNumber, shardCount, !isSlow)
 		}
 		return nil, nil
 	})
 }
 
-// probeShard finds a shard Unavailable only if another one has answered since its timeout. Otherwise this node can be the cause.
-func (m *shardMonitor) probeShard(shardNumber, shardCount int) insertqueue.Availability {
+func (m *shardMonitor) listOtherShards(shardNumber, shardCount int) []int {
+	return slices.DeleteFunc(insertqueue.ListQueueShards([16]byte{}, shardNumber, shardCount), m.isBypassed)
+}
+
+// probeShard finds a shard Unavailable only if another one has answered since its timeout. Otherwise this node can be the cause,
+// and the result is that of a healthy shard.
+func (m *shardMonitor) probeShard(shardNumber, shardCount int) []insertqueue.Answer {
 	channel := m.config.QueueShards.AskReplicas(m.getGroup(shardNumber))
 	answers := collectAnswers(nil, channel, probeTimeout)
-	if availability := insertqueue.Assess(answers); availability != insertqueue.Unavailable {
-		return availability
+	if insertqueue.Assess(answers) != insertqueue.Unavailable {
+		return answers
 	}
-	others := slices.DeleteFunc(insertqueue.ListQueueShards([16]byte{}, shardNumber, shardCount), m.isBypassed)
+	others := m.listOtherShards(shardNumber, shardCount)
 	others = others[:min(len(others), maxQueueAttempts)]
 	results := make(chan insertqueue.Availability, len(others))
 	for _, other := range others {
@@ -130,10 +141,10 @@ func (m *shardMonitor) probeShard(shardNumber, shardCount int) insertqueue.Avail
 	}
 	for range others {
 		if <-results == insertqueue.Available {
-			return insertqueue.Assess(collectAnswers(answers, channel, time.Millisecond))
+			return collectAnswers(answers, channel, time.Millisecond)
 		}
 	}
-	return insertqueue.Available
+	return []insertqueue.Answer{{Rates: insertqueue.Rates{RowsPerSecond: math.MaxUint64}}}
 }
 
 // collectAnswers appends to answers until a leader has answered, no replica is left, or timeout has passed.
@@ -180,18 +191,17 @@ func (m *shardMonitor) admitToQueue(home int, startTime time.Time) (bool, error)
 	return err == nil, nil
 }
 
-func (m *shardMonitor) recordQueued(home, queueShard int) {
+func (m *shardMonitor) recordQueued(home int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	s := m.getShard(home)
-	s.queueShard, s.queuedAt = queueShard, time.Now()
+	m.getShard(home).queuedAt = time.Now()
 }
 
 // beginBypass runs under the mutex.
 func (m *shardMonitor) beginBypass(shardNumber, shardCount int, isDown bool) {
 	s, counter := m.getShard(shardNumber), downShardBypasses
 	s.cancelDirect()
-	s.isDown, s.queueShard, s.queuedAt, m.bypassedCount = isDown, 0, time.Now(), m.bypassedCount+1
+	s.isDown, s.queuedAt, m.bypassedCount = isDown, time.Now(), m.bypassedCount+1
 	var minimumTime time.Duration
 	if !isDown {
 		s.bypassTime = insertqueue.GetBypassTime(s.bypassTime, time.Since(s.resumedAt))
@@ -212,41 +222,12 @@ func (m *shardMonitor) beginBypass(shardNumber, shardCount int, isDown bool) {
 	}()
 }
 
-// needsBypass reports whether a shard is still down, or behind the inserts that are queued for it. A direct insert would slow those down.
+// needsBypass does not wait for the deliveries. The weakest shard of a saturated cluster would never catch up with them.
 func (m *shardMonitor) needsBypass(shardNumber, shardCount int, minimumEndTime time.Time) bool {
-	availability := m.probeShard(shardNumber, shardCount)
+	availability := insertqueue.Assess(m.probeShard(shardNumber, shardCount))
 	m.mutex.Lock()
-	s, allowedLag := m.getShard(shardNumber), maxDeliveryLag
+	defer m.mutex.Unlock()
+	s := m.getShard(shardNumber)
 	s.isDown = availability == insertqueue.Unavailable
-	queueShard, isIdle := s.queueShard, time.Since(s.queuedAt) > bypassIdleTimeout
-	for _, latencies := range m.latencies {
-		allowedLag = max(allowedLag, deliveryLagFactor*latencies.GetMedian(time.Now(), shardNumber))
-	}
-	m.mutex.Unlock()
-	switch {
-	case isIdle || availability == insertqueue.Refusing:
-		return false
-	case availability == insertqueue.Unavailable || time.Now().Before(minimumEndTime):
-		return true
-	}
-	return queueShard != 0 && m.isBehind(shardNumber, queueShard, allowedLag)
-}
-
-// isBehind reports whether queueShard takes longer than allowedLag to deliver what it has queued for home.
-func (m *shardMonitor) isBehind(home, queueShard int, allowedLag time.Duration) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), allowedLag+probeTimeout)
-	defer cancel()
-	var barrier manifest.Position
-	for startTime := time.Now(); ; {
-		position, backlogs, err := m.config.QueueShards.ReadBacklogs(ctx, m.getGroup(queueShard))
-		if barrier == (manifest.Position{}) {
-			barrier = position
-		}
-		if err != nil || insertqueue.IsDelivered(barrier, position, insertqueue.SelectBacklogs(backlogs, home)) {
-			return false
-		}
-		if time.Since(startTime) >= allowedLag || !wait.Sleep(ctx, watchInterval) {
-			return true
-		}
-	}
+	return time.Since(s.queuedAt) <= bypassIdleTimeout && availability != insertqueue.Refusing && (s.isDown || time.Now().Before(minimumEndTime))
 }

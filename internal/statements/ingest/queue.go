@@ -37,10 +37,10 @@ func (i *Insert) getMonitor() *shardMonitor {
 }
 
 // WatchShard returns the context for an attempt at shardNumber, which ends if the insert is to be queued instead. The caller passes the
-// error of the attempt to finish, which reports that.
-func (i *Insert) WatchShard(ctx context.Context, shardNumber int) (_ context.Context, finish func(error) (isBypassed bool)) {
+// row count and the error of the attempt to finish, which reports that.
+func (i *Insert) WatchShard(ctx context.Context, shardNumber int) (_ context.Context, finish func(rowCount uint64, err error) (isBypassed bool)) {
 	if !i.canQueue() {
-		return ctx, func(error) bool { return false }
+		return ctx, func(uint64, error) bool { return false }
 	}
 	monitor, startTime, shardCount, insertLane := i.getMonitor(), time.Now(), i.table.ShardCount, i.admission.lane
 	sizeBytes, isHome := max(i.admission.receivedBytes, i.admission.bufferedBytes/expansionFactor), shardNumber == i.getKnownShard()
@@ -48,28 +48,27 @@ func (i *Insert) WatchShard(ctx context.Context, shardNumber int) (_ context.Con
 	unregister := context.AfterFunc(monitor.getDirectContext(shardNumber), func() { cancel(errBypassed) })
 	timer := time.AfterFunc(watchInterval, func() {
 		for isWaiting := true; isWaiting; isWaiting = wait.Sleep(ctx, watchInterval) {
-			monitor.mutex.Lock()
-			isSlow := monitor.getLatencies(insertLane).IsStalled(time.Now(), shardNumber, time.Since(startTime), sizeBytes)
-			monitor.mutex.Unlock()
-			monitor.examineShard(shardNumber, shardCount, isSlow)
+			monitor.examineShard(shardNumber, shardCount, monitor.checkSuspect(insertLane, shardNumber, func(latencies *insertqueue.Latencies) bool {
+				return latencies.IsStalled(time.Now(), shardNumber, time.Since(startTime), sizeBytes)
+			}))
 		}
 	})
-	return ctx, func(err error) bool {
+	return ctx, func(rowCount uint64, err error) bool {
 		timer.Stop()
 		unregister()
 		defer cancel(nil)
 		switch code := errcode.Get(err); {
 		case err == nil && isHome:
-			monitor.mutex.Lock()
-			defer monitor.mutex.Unlock()
-			if monitor.getLatencies(insertLane).Record(time.Now(), shardNumber, time.Since(startTime), sizeBytes) {
-				go monitor.examineShard(shardNumber, shardCount, true)
+			if minThroughput := monitor.checkSuspect(insertLane, shardNumber, func(latencies *insertqueue.Latencies) bool {
+				return latencies.Record(time.Now(), shardNumber, time.Since(startTime), sizeBytes, rowCount)
+			}); minThroughput > 0 {
+				go monitor.examineShard(shardNumber, shardCount, minThroughput)
 			}
 		case err == nil:
 		case errors.Is(context.Cause(ctx), errBypassed):
 			return errcode.IsRetryable(err) || errors.Is(err, context.Canceled)
 		case code == errcode.TooFewLiveReplicas || code == errcode.UnknownStatusOfInsert || replication.MayLackOnlyReplica(err):
-			monitor.examineShard(shardNumber, shardCount, false)
+			monitor.examineShard(shardNumber, shardCount, 0)
 			return ctx.Err() == nil && monitor.isBypassed(shardNumber)
 		}
 		return false
@@ -96,7 +95,7 @@ func (i *Insert) writeOrQueue(ctx context.Context, target insertid.Request) outc
 	for index := 0; isAdmitted && index < min(len(queueShards), maxQueueAttempts); index++ {
 		result := i.writeToQueue(ctx, target, home, queueShards[index])
 		if result.err == nil {
-			monitor.recordQueued(home, queueShards[index])
+			monitor.recordQueued(home)
 			queuedInserts.Inc()
 			i.result.IsQueued = true
 		}
@@ -129,7 +128,7 @@ func (i *Insert) writeDirectly(ctx context.Context, target insertid.Request) out
 
 func (i *Insert) runWatchedLookup(ctx context.Context, shardNumber int, lookUp func(context.Context) error) (result outcome) {
 	ctx, finish := i.WatchShard(ctx, shardNumber)
-	if result.err = lookUp(ctx); finish(cmp.Or(result.err, insertid.ErrAbsent)) { // Success would record its latency as that of an insert.
+	if result.err = lookUp(ctx); finish(0, cmp.Or(result.err, insertid.ErrAbsent)) { // Success would record its latency as that of an insert.
 		result.bypassedShard = shardNumber
 	}
 	return result
@@ -152,7 +151,7 @@ func (i *Insert) writeWatched(ctx context.Context, target insertid.Request, part
 	request.partitions = partitions
 	i.admission.dropEstimate()
 	result := i.service.commitBuffered(request)
-	if !finish(result.err) {
+	if !finish(i.result.RowCount, result.err) {
 		return result
 	}
 	if result.bypassedShard = target.Shard; request.abandon() || errcode.Is(result.err, errcode.UnknownStatusOfInsert) {

@@ -114,7 +114,7 @@ func (r *Relay) Send(ctx context.Context, insert *ingest.Insert, admission *inge
 		Origin: origin, User: session.User, Database: session.Database, Settings: session.Settings, Parameters: session.Parameters,
 		QueryText: session.QueryText, Input: input, SizeBytes: int64(len(data)),
 	}, data)
-	switch hasFailed := finishWatch(err) || errors.Is(err, peer.ErrTransport) || errors.Is(err, peer.ErrNotSent); {
+	switch hasFailed := finishWatch(answer.Result.RowCount, err) || errors.Is(err, peer.ErrTransport) || errors.Is(err, peer.ErrNotSent); {
 	case hasFailed && hasSentData:
 		lostInserts.Inc()
 		insert.RecordLostRelay(err)
