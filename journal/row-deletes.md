@@ -55,6 +55,7 @@ The rule was in the simulator, with drops, forks and wipes, before it had I/O.
 | A salvage that cannot judge a file has nothing to replay | Another replica deleted the same file meanwhile, as already handled. | `replay.CanJudge` holds it. |
 | An erased condition is rare enough to ask the other replicas each time | In the history check, an old disk with 50 files returned after 40 deletes. Its salvage made 4,000 calls in each pass, and never ended before the next delete. | The answer is kept. |
 | A queued insert needs only the deletes at its delivery | Its retry can reach the home first, after the delete, and is then a later insert. | `DELETE` first waits for the queues. |
+| The TTL needs no rule of its own for the combining engines | `TTL last_seen` over a `max` column removed the older shares of a live total. | Refused, as for `DELETE`. |
 | A rewritten part has no trace of the deleted rows | The dictionary of a `LowCardinality` column kept their strings. | The encoder writes only the entries in use. |
 
 Of five rules that were removed in turn, the random schedules found four within 500 seeds. They do not reach the hold of a last copy that precedes an

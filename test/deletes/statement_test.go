@@ -83,6 +83,7 @@ func checkSubqueries(f *fixture) {
 		"INSERT INTO report SELECT * FROM numbers(10)", "INSERT INTO requests VALUES (1), (2)", "SYSTEM STOP MERGES report",
 		"DELETE FROM report WHERE id IN (SELECT id FROM requests) OR id = (SELECT max(id) FROM report)",
 		"TRUNCATE TABLE requests", "INSERT INTO requests VALUES (3)", "INSERT INTO report VALUES (1)",
+		"DELETE FROM report WHERE id = (SELECT id FROM requests WHERE id > 100)",
 		"DELETE FROM report WHERE id IN (SELECT id FROM requests WHERE id > 100)")
 	f.node.MustExecuteWithRetries(f.t, client.Request{Query: "DELETE FROM report WHERE id IN {ids:Array(UInt64)}", Parameters: map[string]string{"ids": "[4,5]"}})
 	const expected = "0, 1, 3, 6, 7, 8"
@@ -96,22 +97,24 @@ func checkRefusals(f *fixture) {
 		"CREATE TABLE all_sums AS sums ENGINE = Distributed('{cluster}', default, sums)",
 		"CREATE DICTIONARY lookup (id UInt64, total UInt64) PRIMARY KEY id SOURCE(CLICKHOUSE(TABLE 'all_sums')) LAYOUT(HASHED()) LIFETIME(0)")
 	for statement, expected := range map[string]string{
-		"DELETE FROM report":                                      "WHERE",
-		"DELETE FROM report WHERE absent = 1":                     "absent",
-		"DELETE FROM report WHERE rand() % 2":                     "deterministic",
-		"DELETE FROM report WHERE dictHas('lookup', id)":          "dictGet and dictHas",
-		"DELETE FROM report WHERE 'text'":                         "String",
-		"DELETE FROM report WHERE sum(id) > 1":                    "sum",
-		"DELETE FROM report WHERE arrayJoin([1, 2]) = id":         "arrayJoin",
-		"DELETE FROM report WHERE intDiv(1, id) = 0":              "ivision by zero",
-		"DELETE FROM absent WHERE 1":                              "does not exist",
-		"DELETE FROM all_sums WHERE id = 1":                       "Distributed",
-		"DELETE FROM sums WHERE id = 1":                           "ON CLUSTER",
-		"DELETE FROM sums ON CLUSTER '{cluster}' WHERE total = 1": "ORDER BY",
-		"ALTER TABLE report DELETE WHERE 1, DELETE WHERE absent":  "absent",
-		"ALTER TABLE report DELETE WHERE 1, DROP PARTITION ALL":   "other ALTER commands",
-		"ALTER TABLE report ADD COLUMN c UInt8, DELETE WHERE 1":   "other ALTER commands",
-		"ALTER TABLE report UPDATE id = 1 WHERE 1":                "UPDATE",
+		"DELETE FROM report":                                          "WHERE",
+		"DELETE FROM report WHERE absent = 1":                         "absent",
+		"DELETE FROM report WHERE rand() % 2":                         "deterministic",
+		"DELETE FROM report WHERE dictHas('lookup', id)":              "dictGet and dictHas",
+		"DELETE FROM report WHERE arrayExists(x -> x = rand(), [id])": "deterministic",
+		"DELETE FROM report WHERE now(upper('utc')) > id":             "deterministic",
+		"DELETE FROM report WHERE 'text'":                             "String",
+		"DELETE FROM report WHERE sum(id) > 1":                        "sum",
+		"DELETE FROM report WHERE arrayJoin([1, 2]) = id":             "arrayJoin",
+		"DELETE FROM report WHERE intDiv(1, id) = 0":                  "ivision by zero",
+		"DELETE FROM absent WHERE 1":                                  "does not exist",
+		"DELETE FROM all_sums WHERE id = 1":                           "Distributed",
+		"DELETE FROM sums WHERE id = 1":                               "ON CLUSTER",
+		"DELETE FROM sums ON CLUSTER '{cluster}' WHERE total = 1":     "ORDER BY",
+		"ALTER TABLE report DELETE WHERE 1, DELETE WHERE absent":      "absent",
+		"ALTER TABLE report DELETE WHERE 1, DROP PARTITION ALL":       "other ALTER commands",
+		"ALTER TABLE report ADD COLUMN c UInt8, DELETE WHERE 1":       "other ALTER commands",
+		"ALTER TABLE report UPDATE id = 1 WHERE 1":                    "UPDATE",
 	} {
 		f.expectError(statement, expected)
 	}

@@ -211,7 +211,7 @@ func (c *compiler) finish(outputs ...*graph.Node) (*Program, error) {
 	program := &Program{
 		inputs: c.inputs, outputs: outputs, isDeterministic: !c.builder.DependsOnEnvironment, isRepeatable: !c.builder.DependsOnTime,
 		resources: c.options.Resources, reservation: c.reservation, dependsOnSession: c.builder.DependsOnSession, timeZones: c.builder.TimeZones,
-		dependsOnUser: c.builder.DependsOnUser, outdatedFunctions: c.builder.OutdatedFunctions,
+		dependsOnEnvironment: c.builder.DependsOnEnvironment, dependsOnUser: c.builder.DependsOnUser, outdatedFunctions: c.builder.OutdatedFunctions,
 	}
 	for _, node := range graph.Sort(outputs, nil) {
 		if node.FoldError != nil {

@@ -9,11 +9,11 @@ import (
 
 // Program is a list of compiled expressions. It is immutable and safe for concurrent use.
 type Program struct {
-	inputs, outputs []*graph.Node
-	usedInputs      []int
-	isDeterministic bool
-	resources       *Resources
-	reservation     Reservation
+	inputs, outputs                       []*graph.Node
+	usedInputs                            []int
+	isDeterministic, dependsOnEnvironment bool
+	resources                             *Resources
+	reservation                           Reservation
 
 	dependsOnSession  bool
 	dependsOnUser     bool
@@ -40,6 +40,9 @@ func (p *Program) Types() []*column.Type {
 // UsedInputs returns the indexes of the inputs that the program reads, in ascending order. The other vectors
 // of a block can be nil.
 func (p *Program) UsedInputs() []int { return p.usedInputs }
+
+// DependsOnEnvironment reports whether the results depend on the time, the session or the node.
+func (p *Program) DependsOnEnvironment() bool { return p.dependsOnEnvironment }
 
 // IsDeterministic reports whether the results depend on the inputs alone.
 func (p *Program) IsDeterministic() bool { return p.isDeterministic }

@@ -89,7 +89,7 @@ func (p *planner) checkCollapsing(table, previous *schema.Table) error {
 			return fmt.Errorf("column %q: %w", c.Name, err)
 		}
 	}
-	if err := cmp.Or(checkReplacing(table), markSummedColumns(table, previous)); err != nil || !table.IsCollapsing() || previous.Columns == nil {
+	if err := cmp.Or(checkReplacing(table), checkCollapsingTTL(table, previous), markSummedColumns(table, previous)); err != nil || !table.IsCollapsing() || previous.Columns == nil {
 		return err
 	}
 	for _, c := range table.Columns {
@@ -97,6 +97,20 @@ func (p *planner) checkCollapsing(table, previous *schema.Table) error {
 		if countsRepeats && c.Expression != "" && c.Expression != "0" && previous.FindColumnByID(c.ID) == nil {
 			return errcode.New(errcode.NotImplemented, "cannot add column %q with the default %.255s, which %s would count once for each "+
 				"inserted row of a key; add it without a default", c.Name, c.Expression, table.GetEngineFamily())
+		}
+	}
+	return nil
+}
+
+// checkCollapsingTTL refuses a new TTL that could expire only some of the stored rows which a query combines.
+func checkCollapsingTTL(table, previous *schema.Table) error {
+	if !table.IsCollapsing() || table.TTL == previous.TTL {
+		return nil
+	}
+	for _, c := range table.Columns {
+		if MentionsColumn(c.Name, table.TTL) && !slices.Contains(table.SortKey, c.ID) && !slices.Contains(table.PartitionBy, sql.QuoteName(c.Name)) {
+			return errcode.New(errcode.NotImplemented, "the TTL of a %s can read only columns that are elements of ORDER BY or PARTITION BY, and not %q, "+
+				"because rows are combined when they are read", table.GetEngineFamily(), c.Name)
 		}
 	}
 	return nil

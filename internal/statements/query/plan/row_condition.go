@@ -3,6 +3,7 @@ package plan
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -44,8 +45,13 @@ func AnalyzeRowCondition(ctx context.Context, table *schema.Table, where sql.Exp
 		return nil, err
 	}
 	result := &RowCondition{}
-	if result.Expression, err = a.foldEnvironment(resolved.value); err == nil {
-		err = a.requireDeterministic(result.Expression)
+	if result.Expression, err = a.foldEnvironment(resolved.value); err != nil {
+		return nil, err
+	}
+	// IsDeterministic would also refuse materialize, which any comparison with a constant NULL has.
+	program, err := a.compileExpressions([]sql.Expression{result.Expression})
+	if err == nil && program.DependsOnEnvironment() {
+		err = errcode.New(errcode.BadArguments, "the condition of a DELETE must be deterministic: a function such as now can have only literal arguments")
 	}
 	for _, name := range listNames(result.Expression) {
 		if index := slices.IndexFunc(s.pipeline.Source.Columns, func(c SourceColumn) bool { return c.Name == name }); index >= 0 {
@@ -66,7 +72,7 @@ func (a *analyzer) foldEnvironment(e sql.Expression) (sql.Expression, error) {
 		return e, err
 	case call.Name == function.DictionaryRow:
 		return nil, errcode.New(errcode.NotImplemented, "dictGet and dictHas are not supported in the condition of a DELETE; use key IN (SELECT key FROM dictionary WHERE ...)")
-	case isRandomCall(call):
+	case isRandomCall(call) || strings.EqualFold(call.Name, "revision"):
 		return nil, errcode.New(errcode.BadArguments, "the condition of a DELETE must be deterministic, and %s is not", call.Name)
 	case slices.ContainsFunc(call.Arguments, func(argument sql.Expression) bool { _, isLiteral := argument.(*sql.Literal); return !isLiteral }):
 		return e, nil
