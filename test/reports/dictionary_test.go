@@ -53,3 +53,14 @@ func TestDictionaryIsReadOnceForEachStateOfSource(t *testing.T) {
 		t.Errorf("error %v, expected one for max_rows_to_read, because the source has changed", err)
 	}
 }
+
+func TestDictionaryHasAllShardsWithReplicaScope(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{Shards: 2})
+	runScript(t, cluster.Nodes[0], `
+		CREATE TABLE source (id UInt64, name String) ORDER BY id
+		INSERT INTO source SETTINGS insert_shard_id = 1 VALUES (1, 'local')
+		INSERT INTO source SETTINGS insert_shard_id = 2 VALUES (2, 'remote')
+		CREATE DICTIONARY d (id UInt64, name String) PRIMARY KEY id SOURCE(CLICKHOUSE(TABLE source)) LAYOUT(HASHED())
+		SELECT id, dictGet(d, 'name', id + 1) FROM source SETTINGS read_scope = 'replica' => 1 remote
+		SELECT count() FROM d SETTINGS read_scope = 'replica' => 2`)
+}

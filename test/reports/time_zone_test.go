@@ -26,6 +26,9 @@ func TestSessionTimeZoneLeavesStoredExpressionsInUTC(t *testing.T) {
 		SELECT t, day FROM e ORDER BY t => 2027-03-01 10:00:00 2027-03-01, 2027-03-01 20:00:00 2027-03-01
 		SELECT t, toTypeName(t) FROM e WHERE t >= '2027-03-02 00:00:00'`+tokyo+` => 2027-03-02 05:00:00 DateTime
 		SELECT toDate(t) AS d, count() FROM e GROUP BY d ORDER BY d`+tokyo+` => 2027-03-01 1, 2027-03-02 1
+		CREATE TABLE unix_times (t UInt32) PARTITION BY toDate(t) ORDER BY t
+		INSERT INTO unix_times SELECT toUInt32(t) FROM e
+		SELECT count() FROM unix_times WHERE toDate(t) = '2027-03-02'`+tokyo+` => 1
 		SELECT count() FROM e WHERE toDate(t) = '2027-03-02'`+tokyo+` => 1
 		SELECT * FROM local_days ORDER BY day`+tokyo+` => 2027-03-01, 2027-03-02
 		SELECT * FROM days`+tokyo+` => 2027-03-01 2

@@ -134,4 +134,6 @@ SELECT t, [t], toDateTime64(1, 3), timezone(), toTypeName(now()), today() = toDa
 SELECT toDate(toDateTime(toUInt32(t))) AS day, count() FROM r.events WHERE toDateTime(toUInt32(t)) >= '2027-03-10 20:00:00' GROUP BY day ORDER BY day SETTINGS session_timezone = 'America/New_York';
 SELECT toStartOfDay(toDateTime(1804900000 + number * 200000)) AS day FROM numbers(2) ORDER BY day WITH FILL FROM toDateTime('2027-03-11 00:00:00') STEP INTERVAL 1 DAY SETTINGS session_timezone = 'America/New_York';
 SELECT a.number, b.number FROM numbers(20) AS a JOIN numbers(2) AS b ON toDate(toDateTime(a.number * 7200)) = toDate(b.number) AND toHour(toDateTime(a.number * 7200 + b.number)) < 12 ORDER BY ALL SETTINGS session_timezone = 'Asia/Kolkata';
+SELECT toDate(n), toDate32(n), CAST(n + 0.5, 'Nullable(Date)'), CAST([n], 'Array(Date)') FROM (SELECT arrayJoin([19000, 65536, 130000, 1700010000, 1700030000]) AS n) SETTINGS session_timezone = 'America/New_York';
+SELECT toDate(toUInt32(t)) AS day, count() FROM r.events GROUP BY day ORDER BY day SETTINGS session_timezone = 'Asia/Tokyo';
 SELECT toUnixTimestamp(JSONExtract('{"a": "2027-01-01 00:00:00"}', 'a', 'DateTime')) AS a, toDateTime(0) IN ('1970-01-01 09:00:00') AS b, arrayMap(x -> toHour(toDateTime(x)), [0]) AS c SETTINGS session_timezone = 'Asia/Tokyo';

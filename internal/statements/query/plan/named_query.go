@@ -7,6 +7,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/settings"
 )
 
 // maximumViewDepth also ends a cycle of views, which two concurrent statements or a RENAME can create.
@@ -33,8 +34,12 @@ func (b *binder) expandNamedQuery(definition *schema.Table) (result relation, er
 	if b.viewDepth == maximumViewDepth {
 		return relation{}, errcode.New(errcode.TooDeepAST, "views and dictionaries are nested more than %d levels deep, or read each other", maximumViewDepth)
 	}
+	scope := &withScope{settings: b.with.settings}
 	if definition.Engine == schema.DictionaryEngine {
 		defer b.suspendTimeZone()()
+		if scope.settings.ReadScope == settings.ReadScopeReplica { // Every node has the whole dictionary.
+			scope.settings.ReadScope = settings.ReadScopeCluster
+		}
 	}
 	outerDatabase := b.database
 	b.database, b.viewDepth = definition.NamedQuery.Database, b.viewDepth+1
@@ -45,7 +50,7 @@ func (b *binder) expandNamedQuery(definition *schema.Table) (result relation, er
 	}()
 	query, err := parseSelect(definition.NamedQuery.Query)
 	if err == nil {
-		result, err = b.analyzeSubquery(query, &withScope{settings: b.with.settings}, false)
+		result, err = b.analyzeSubquery(query, scope, false)
 	}
 	if err == nil {
 		result, err = b.selectDeclaredColumns(result, definition.Columns)
