@@ -39,6 +39,9 @@ type activities struct {
 	mergeFailures  map[inventory.File]failure
 	fetches        map[*inventory.Fetch]*activity
 	lastFetchError failure
+	// The merge workers were last woken at wokenAt, after wokenReconciliationCount reconciliations.
+	wokenAt                  time.Time
+	wokenReconciliationCount uint64
 }
 
 type activity struct {
@@ -117,9 +120,9 @@ func (a *activities) finishMerge(target inventory.File, err error) {
 	}
 }
 
-func (a *activities) forgetFailures(pending []inventory.Merge) {
+func (a *activities) forgetFailures(files *inventory.Inventory) {
 	maps.DeleteFunc(a.mergeFailures, func(target inventory.File, _ failure) bool {
-		return !slices.ContainsFunc(pending, func(job inventory.Merge) bool { return job.Target == target })
+		return !slices.ContainsFunc(files.GetMerges(target.Partition), func(job inventory.Merge) bool { return job.Target == target })
 	})
 }
 

@@ -266,10 +266,7 @@ func (g *group) observeState() {
 		g.stopWatch()
 		g.stopWatch = nil
 	}
-	if g.machine.Inventory().HasMerges() {
-		g.hasMerges.Store(true)
-		g.host.merges.wake()
-	}
+	g.wakeMergeWorkers()
 	for fetch := g.machine.StartFetch(); fetch != nil; fetch = g.machine.StartFetch() {
 		g.startFetch(fetch)
 	}

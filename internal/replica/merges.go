@@ -29,7 +29,9 @@ const (
 
 const (
 	mergeRetryDelay = 2 * time.Second
-	maxMergeWorkers = 8
+	// mergeWakeInterval is the least time between two examinations of the same pending merges.
+	mergeWakeInterval = 50 * time.Millisecond
+	maxMergeWorkers   = 8
 	// mergeWorkerBytes is the memory of a merge of ordinary rows.
 	mergeWorkerBytes = 128 << 20
 	// Above urgentMergePartCount parts, a large merge is no background work, because a backfill of large parts will wait for it.
@@ -47,6 +49,16 @@ type mergeScheduler struct {
 func (m *mergeScheduler) wake() {
 	for _, channel := range m.wakeups {
 		wait.Wake(channel)
+	}
+}
+
+// wakeMergeWorkers runs under the mutex, after each batch of events. A worker without work examines every pending merge.
+func (g *group) wakeMergeWorkers() {
+	files, a := g.machine.Inventory(), &g.activities
+	if files.HasMerges() && (files.CountReconciliations() != a.wokenReconciliationCount || time.Since(a.wokenAt) > mergeWakeInterval) {
+		a.wokenAt, a.wokenReconciliationCount = time.Now(), files.CountReconciliations()
+		g.hasMerges.Store(true)
+		g.host.merges.wake()
 	}
 }
 
@@ -154,10 +166,15 @@ func (g *group) reportMergeFailure(run *mergeRun) {
 
 // selectMerges returns the next merge of lane, or a batch of tiny ones.
 func (g *group) selectMerges(lane int) (selected []inventory.Merge) {
-	pending := g.machine.Inventory().ListMerges()
-	g.hasMerges.Store(len(pending) > 0)
-	g.activities.forgetFailures(pending)
-	pending = slices.DeleteFunc(pending, func(job inventory.Merge) bool { return g.table == nil || getLane(job) != lane })
+	files := g.machine.Inventory()
+	g.hasMerges.Store(files.HasMerges())
+	g.activities.forgetFailures(files)
+	var pending []inventory.Merge
+	for job := range files.IterateMerges {
+		if g.table != nil && getLane(job) == lane {
+			pending = append(pending, job)
+		}
+	}
 	g.activities.sortMerges(pending)
 	for _, job := range pending {
 		if len(selected) > 0 && (!isTinyMerge(selected[0]) || !isTinyMerge(job) || len(selected) == maxBatchedMerges) {

@@ -30,16 +30,17 @@ type Actions struct {
 
 // Inventory is the set of one replica's files for one group.
 type Inventory struct {
-	partitions map[string]*partition
-	dirty      map[string]struct{} // Partitions that Reconcile has to examine.
-	populated  partitionSet        // Partitions with served files.
-	incomplete partitionSet        // Partitions with missing parts.
-	unmerged   partitionSet        // Partitions with merges to do.
-	staging    partitionSet        // Partitions with staged files.
-	fragmented partitionSet        // See ListFragmented.
-	gapSummary *gapSummary         // Nil if it has to be computed again.
-	version    uint64
-	actions    Actions
+	partitions          map[string]*partition
+	dirty               map[string]struct{} // Partitions that Reconcile has to examine.
+	populated           partitionSet        // Partitions with served files.
+	incomplete          partitionSet        // Partitions with missing parts.
+	unmerged            partitionSet        // Partitions with merges to do.
+	staging             partitionSet        // Partitions with staged files.
+	fragmented          partitionSet        // See ListFragmented.
+	gapSummary          *gapSummary         // Nil if it has to be computed again.
+	version             uint64
+	actions             Actions
+	reconciliationCount uint64
 
 	// heldEntries has results of HoldsAll. Whatever removes a file invalidates a partition, and Reconcile then clears it.
 	heldEntries           map[*manifest.Entry]bool

@@ -58,6 +58,7 @@ func (v *Inventory) Reconcile(state *manifest.Manifest, conditions Conditions) {
 			delete(v.partitions, id)
 		}
 	}
+	v.reconciliationCount++
 	clear(v.dirty)
 	clear(v.heldEntries)
 }
@@ -272,7 +273,7 @@ func (r *reconciliation) spansTTLDrop(part manifest.Part) bool {
 
 // SelectMaximal returns the files of one partition, sorted by compareFiles, that no earlier one overlaps.
 func SelectMaximal(files []File) []File {
-	var selected []File
+	selected := slices.Grow([]File(nil), len(files))
 	for _, file := range files {
 		if len(selected) == 0 || file.Min > selected[len(selected)-1].Max {
 			selected = append(selected, file)

@@ -100,15 +100,25 @@ func (v *Inventory) IterateMissing(yield func(MissingPart) bool) {
 
 // ListMerges returns the merges that turn the served files into the expected parts.
 func (v *Inventory) ListMerges() []Merge {
-	merges := slices.Grow([]Merge(nil), len(v.unmerged.members))
+	return slices.Collect(v.IterateMerges)
+}
+
+// IterateMerges yields the result of ListMerges.
+func (v *Inventory) IterateMerges(yield func(Merge) bool) {
 	for _, id := range v.unmerged.list() {
-		merges = append(merges, v.partitions[id].merges...)
+		for _, merge := range v.partitions[id].merges {
+			if !yield(merge) {
+				return
+			}
+		}
 	}
-	return merges
 }
 
 // CountMergingPartitions returns the number of partitions with a pending merge.
 func (v *Inventory) CountMergingPartitions() int { return len(v.unmerged.members) }
+
+// CountReconciliations returns a number that changes whenever the pending merges can have.
+func (v *Inventory) CountReconciliations() uint64 { return v.reconciliationCount }
 
 // HasMerges reports whether any merge is pending.
 func (v *Inventory) HasMerges() bool { return len(v.unmerged.members) > 0 }

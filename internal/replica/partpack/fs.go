@@ -11,6 +11,7 @@
 package partpack
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"io/fs"
@@ -88,7 +89,7 @@ func (f *FS) Unwrap() vfs.FS { return f.FS }
 
 // GetStoredPath returns the path of the file that has the bytes of path: its pack, or path itself.
 func (f *FS) GetStoredPath(path string) string {
-	f.viewMember(path, func(p *pack, _ *member) { path = p.path })
+	f.viewMember(f.parsePath(path), nil, func(p *pack, _ *member) { path = p.path })
 	return path
 }
 
@@ -102,7 +103,7 @@ func (f *FS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 func (f *FS) OpenIn(base vfs.FS, path string, options ...vfs.OpenOption) (vfs.File, error) {
 	var data []byte
 	var err error
-	if !f.viewMember(path, func(p *pack, m *member) { data, err = p.readMember(base, m, options) }) {
+	if !f.viewMember(f.parsePath(path), nil, func(p *pack, m *member) { data, err = p.readMember(base, m, options) }) {
 		return base.Open(path, options...)
 	} else if err != nil {
 		return nil, err
@@ -110,9 +111,15 @@ func (f *FS) OpenIn(base vfs.FS, path string, options ...vfs.OpenOption) (vfs.Fi
 	return vfs.NewMemFile(data), nil
 }
 
-// ReadPacked returns a copy of the part at path if it is packed. If the pack is truncated, so is the part.
-func (f *FS) ReadPacked(path string) (data []byte, isPacked bool, err error) {
-	isPacked = f.viewMember(path, func(p *pack, m *member) { data, err = m.read(p.reader) })
+// ReadPacked returns a copy of file if it is packed. If the pack is truncated, so is the part.
+func (f *FS) ReadPacked(file inventory.File, hint *Hint) (data []byte, isPacked bool, err error) {
+	isPacked = f.viewMember(memberName{state: activeMember, file: file}, hint, func(p *pack, m *member) {
+		if content := p.reader.GetCachedContent(); content != nil {
+			data = bytes.Clone(content[m.offset:][:m.sizeBytes])
+		} else {
+			data, err = m.read(p.reader)
+		}
+	})
 	return data, isPacked, err
 }
 
@@ -149,7 +156,7 @@ func (i memberInfo) Size() int64 { return i.sizeBytes }
 func (f *FS) Stat(path string) (vfs.FileInfo, error) {
 	var info memberInfo
 	var err error
-	if !f.viewMember(path, func(p *pack, m *member) {
+	if !f.viewMember(f.parsePath(path), nil, func(p *pack, m *member) {
 		info.sizeBytes = m.sizeBytes
 		info.FileInfo, err = f.FS.Stat(p.path)
 	}) {
@@ -178,16 +185,16 @@ func (f *FS) Remove(path string) error {
 
 // RemovePacked removes path if it is packed, and reports whether it was. The last part of a pack takes the pack with it.
 func (f *FS) RemovePacked(path string) (isPacked bool, err error) {
-	return f.removeNamed(f.parsePath(path))
+	return f.removeNamed(f.parsePath(path), nil)
 }
 
 // RemovePackedFile is RemovePacked for the path of file.
-func (f *FS) RemovePackedFile(file inventory.File) (isPacked bool, err error) {
-	return f.removeNamed(memberName{state: activeMember, file: file})
+func (f *FS) RemovePackedFile(file inventory.File, hint *Hint) (isPacked bool, err error) {
+	return f.removeNamed(memberName{state: activeMember, file: file}, hint)
 }
 
-func (f *FS) removeNamed(name memberName) (isPacked bool, err error) {
-	p, m := f.lockMember(name)
+func (f *FS) removeNamed(name memberName, hint *Hint) (isPacked bool, err error) {
+	p, m := f.lockMember(name, hint)
 	if m == nil {
 		return false, nil
 	}
@@ -200,7 +207,7 @@ func (f *FS) Rename(oldPath, newPath string) error {
 	if err := f.Unpack(oldPath); err != nil {
 		return err
 	}
-	p, replaced := f.lockMember(f.parsePath(newPath))
+	p, replaced := f.lockMember(f.parsePath(newPath), nil)
 	if replaced == nil {
 		return f.FS.Rename(oldPath, newPath)
 	}

@@ -64,7 +64,7 @@ func (f *fixture) stage() error {
 	for index, staged := range f.staged {
 		entries = append(entries, Entry{Staged: staged, SizeBytes: int64(len(f.getContent(index)))})
 	}
-	writer, err := f.CreatePack(f.staged[0].Ticket, entries, func(path string) (vfs.File, error) { return f.Create(path, vfs.WriteCategoryUnspecified) })
+	writer, err := f.CreatePack(f.staged[0].Ticket, entries, false, func(path string) (vfs.File, error) { return f.Create(path, vfs.WriteCategoryUnspecified) })
 	if err != nil {
 		return err
 	}
@@ -75,7 +75,7 @@ func (f *fixture) stage() error {
 func (f *fixture) activate(isTicketLogged bool, indexes ...int) (err error) {
 	for _, index := range indexes {
 		activation := inventory.Activation{Staged: f.staged[index], File: f.staged[index].GetFile(loggedIndex), IsTicketLogged: isTicketLogged}
-		err = errors.Join(err, f.Activate(activation))
+		err = errors.Join(err, f.Activate(activation, nil))
 	}
 	return err
 }
@@ -295,5 +295,34 @@ func TestPartIsReadableDuringChanges(t *testing.T) {
 		readers.Wait()
 		require.NoError(t, err)
 		f.requireStoredNames(f.getName(2))
+	}
+}
+
+// The parts of the fixture have equal digests and row counts, so only their partitions tell them apart.
+func TestOutdatedHintFindsNoOtherPart(t *testing.T) {
+	f, hints := openFixture(t, vfs.NewMem()), make([]Hint, 3)
+	require.NoError(t, f.stage())
+	for index, staged := range f.staged {
+		activation := inventory.Activation{Staged: staged, File: staged.GetFile(loggedIndex), IsTicketLogged: true}
+		require.NoError(t, f.Activate(activation, func() *Hint { return &hints[index] }))
+	}
+	for removedCount := 1; removedCount <= len(hints); removedCount++ {
+		_, removeError := f.RemovePackedFile(f.staged[removedCount-1].GetFile(loggedIndex), &hints[removedCount-1])
+		_, compactError := f.Compact(t.Context(), time.Now())
+		require.NoError(t, errors.Join(removeError, compactError))
+		for index, staged := range f.staged {
+			data, isPacked, err := f.ReadPacked(staged.GetFile(loggedIndex), &hints[index])
+			if err != nil || isPacked != (index >= removedCount) || isPacked && string(data) != f.getContent(index) {
+				t.Fatalf("part %d after %d removals: content %q, packed %t, error %v", index, removedCount, data, isPacked, err)
+			}
+		}
+	}
+}
+
+func TestPackWithNameOfOtherTicketIsListedAsItself(t *testing.T) {
+	base := createActivePack(t, vfs.NewMem()).Unwrap()
+	require.NoError(t, base.Rename("/parts/1f_17.7.pack", "/parts/1f_18.7.pack"))
+	if names, err := openFixture(t, base).List("/parts"); err != nil || !slices.Equal(names, []string{"1f_18.7.pack"}) {
+		t.Fatalf("names %q and error %v, expected the pack", names, err)
 	}
 }

@@ -3,6 +3,8 @@ package partpack
 import (
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
@@ -77,6 +79,12 @@ type memberName struct {
 	file   inventory.File
 }
 
+// Hint remembers where an active part was packed, which saves the cache misses of a search. The zero value has no location.
+type Hint struct {
+	pack  atomic.Pointer[pack]
+	index atomic.Uint32
+}
+
 // parseMemberName returns the state removedMember for a name that no part has.
 func parseMemberName(text string) memberName {
 	if file, isPart := inventory.ParseFileName(text); isPart {
@@ -110,15 +118,15 @@ func (p *pack) getName(m *member) memberName {
 	return memberName{state: m.state, staged: p.getEntry(m).Staged}
 }
 
-// findMember returns nil unless a live member has name.
-func (p *pack) findMember(name memberName) *member {
+func (p *pack) hasName(index uint32, name memberName) bool {
+	return int(index) < len(p.members) && p.members[index].state == name.state && p.getName(&p.members[index]) == name
+}
+
+// findMember returns the index of the live member with name.
+func (p *pack) findMember(name memberName) (index uint32, found bool) {
 	for key := name.file.AttemptIDSum + name.staged.AttemptIDSum; ; key++ {
-		index, isUsed := p.indexes[key]
-		if !isUsed {
-			return nil
-		}
-		if m := &p.members[index]; m.state == name.state && p.getName(m) == name {
-			return m
+		if index, found = p.indexes[key]; !found || p.hasName(index, name) {
+			return index, found
 		}
 	}
 }
@@ -171,30 +179,42 @@ func (f *FS) findPacks(name memberName) []*pack {
 	return f.packsByKey[packKey{ticket: name.staged.Ticket, position: name.file.Position()}]
 }
 
-// lockMember returns the member with name and its pack, which is locked for a change, or nil.
-func (f *FS) lockMember(name memberName) (*pack, *member) {
-	for _, p := range f.findPacks(name) {
-		p.mutex.Lock()
-		if m := p.findMember(name); m != nil {
-			return p, m
+func getWriteLock(p *pack) sync.Locker { return &p.mutex }
+func getReadLock(p *pack) sync.Locker  { return p.mutex.RLocker() }
+
+// locateMember returns the locked pack that has name and the index of that member, or nil. hint can be nil.
+func (f *FS) locateMember(name memberName, hint *Hint, getLock func(*pack) sync.Locker) (*pack, uint32) {
+	if hint != nil && hint.pack.Load() != nil {
+		p, index := hint.pack.Load(), hint.index.Load()
+		if getLock(p).Lock(); p.hasName(index, name) {
+			return p, index
 		}
-		p.mutex.Unlock()
+		getLock(p).Unlock()
+	}
+	for _, p := range f.findPacks(name) {
+		getLock(p).Lock()
+		if index, found := p.findMember(name); found {
+			return p, index
+		}
+		getLock(p).Unlock()
+	}
+	return nil, 0
+}
+
+// lockMember returns the member with name and its pack, which is locked for a change, or nil.
+func (f *FS) lockMember(name memberName, hint *Hint) (*pack, *member) {
+	if p, index := f.locateMember(name, hint, getWriteLock); p != nil {
+		return p, &p.members[index]
 	}
 	return nil, nil
 }
 
-// viewMember calls view with the member at path, which stays unchanged meanwhile. It reports whether there is one.
-func (f *FS) viewMember(path string, view func(*pack, *member)) bool {
-	name := f.parsePath(path)
-	for _, p := range f.findPacks(name) {
-		p.mutex.RLock()
-		m := p.findMember(name)
-		if m != nil {
-			view(p, m)
-		}
-		if p.mutex.RUnlock(); m != nil {
-			return true
-		}
+// viewMember calls view with the member that has name, which stays unchanged meanwhile. It reports whether there is one.
+func (f *FS) viewMember(name memberName, hint *Hint, view func(*pack, *member)) bool {
+	p, index := f.locateMember(name, hint, getReadLock)
+	if p != nil {
+		defer p.mutex.RUnlock()
+		view(p, &p.members[index])
 	}
-	return false
+	return p != nil
 }

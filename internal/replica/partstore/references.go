@@ -8,6 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/partpack"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -35,12 +36,28 @@ type referencedPart struct {
 	handle         *part.File // Nil after the file has left the parts directory.
 	referenceCount int        // One for each pin and each PartitionVersion.
 	isRetired      bool       // It waits for its deletion.
+	packHint       partpack.Hint
+	*partpack.FS
+}
+
+// ReadPacked implements part.Overlay.
+func (p *referencedPart) ReadPacked() (data []byte, isPacked bool, err error) {
+	return p.FS.ReadPacked(p.file, &p.packHint)
 }
 
 // CreateHandle returns a handle whose reads fail unless path has the content of file. The zero file matches any.
 func (s *Store) CreateHandle(path string, file inventory.File) *part.File {
+	return s.createHandle(path, file, pathOverlay{s.packs})
+}
+
+// pathOverlay finds a packed part only by the path of its handle.
+type pathOverlay struct{ *partpack.FS }
+
+func (pathOverlay) ReadPacked() (data []byte, isPacked bool, err error) { return nil, false, nil }
+
+func (s *Store) createHandle(path string, file inventory.File, overlay part.Overlay) *part.File {
 	handle := s.Cache.NewIdentifiedFile(path, file.RowCount, file.Partition, file.AttemptIDSum)
-	handle.SetOverlay(s.packs)
+	handle.SetOverlay(overlay)
 	handle.SetDeleteVersion(file.DeleteVersion)
 	return handle
 }
@@ -48,7 +65,7 @@ func (s *Store) CreateHandle(path string, file inventory.File) *part.File {
 func (s *Store) ensurePartLocked(file inventory.File) *referencedPart {
 	entry := s.parts[file]
 	if entry == nil {
-		entry = &referencedPart{file: file}
+		entry = &referencedPart{file: file, FS: s.packs}
 		s.parts[file] = entry
 	}
 	return entry
@@ -57,7 +74,7 @@ func (s *Store) ensurePartLocked(file inventory.File) *referencedPart {
 func (s *Store) openPartLocked(file inventory.File) *referencedPart {
 	entry := s.ensurePartLocked(file)
 	if entry.handle == nil {
-		entry.handle = s.CreateHandle(s.GetPartPath(file.FileName()), file)
+		entry.handle = s.createHandle(s.GetPartPath(file.FileName()), file, entry)
 	}
 	return entry
 }
@@ -157,13 +174,16 @@ func (s *Store) Pin(files []inventory.File) []*part.File {
 	return handles
 }
 
-// pinLocked needs no lookup for a file that known, whose entries are referenced, has at the same index.
+// pinLocked needs no lookup for a file of known, whose entries are referenced and in the order of files.
 func (s *Store) pinLocked(files []inventory.File, known []*referencedPart) ([]*referencedPart, []*part.File) {
 	entries, handles := make([]*referencedPart, len(files)), make([]*part.File, len(files))
 	for index, file := range files {
 		var entry *referencedPart
-		if index < len(known) && known[index].handle != nil && known[index].file == file {
-			entry = known[index]
+		for len(known) > 0 && known[0].file.Min < file.Min {
+			known = known[1:]
+		}
+		if len(known) > 0 && known[0].handle != nil && known[0].file == file {
+			entry = known[0]
 		} else {
 			entry = s.openPartLocked(file)
 		}
@@ -211,7 +231,12 @@ func (s *Store) Activate(activation inventory.Activation) error {
 	s.mutex.Lock()
 	s.cancelRemovalLocked(s.parts[activation.File])
 	s.mutex.Unlock()
-	return s.packs.Activate(activation)
+	// A packed part gets its handle now, and not under the group's mutex from the next snapshot.
+	return s.packs.Activate(activation, func() *partpack.Hint {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return &s.openPartLocked(activation.File).packHint
+	})
 }
 
 // IsRetired reports whether file waits for its deletion.
@@ -316,7 +341,7 @@ func (s *Store) moveRetiredPart(entry *referencedPart) (path string) {
 	entry.handle = nil
 	s.mutex.Unlock()
 	s.closeHandles(handle)
-	isPacked, err := s.packs.RemovePackedFile(entry.file)
+	isPacked, err := s.packs.RemovePackedFile(entry.file, &entry.packHint)
 	if s.LogFailure("remove a part", err); !isPacked {
 		path = s.moveToTemporaryPath(entry.file.FileName())
 	}
