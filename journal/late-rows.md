@@ -4,7 +4,7 @@
 
 With 5% late rows over 2,160 hourly partitions, an insert of 10,000 rows makes 446 parts, most of them with one row. At 5 such inserts a second, 76083bc reached
 223,000 parts in two minutes, or nearly stopped, and `status` said `HEALTHY`. Its limits counted one partition, and no partition had more than 110 parts.
-The aim was a drain within 3 times that of the same rows in one partition. **It is missed**: see [the result](#result).
+The aim was a drain within 3 times that of the same rows in one partition. **It is missed**: see [the result](#result), and [that with inline parts](#inline-parts).
 
 ## The unit of storage
 
@@ -69,6 +69,38 @@ quiet 32-core AMD EPYC with one disk. Each node has two cores. Every row was ver
 **Late rows take 6.0 times as long, and 4.7 times with Zipf loaders.** The 5 inserts a second of the problem keep their rate, at a p99 of at most 220 ms and with 10,000 to 27,000 parts, in two runs of three.
 In the third, at a load average of up to 170, merges fell behind after a minute: 81,000 parts, a p99 of 15 s and 3.6 inserts a second at worst. The cause was not traced.
 Inserts of a million rows have fewer parts for each row, and took 4.2 CPU-seconds per million rows in one run on the busy machine. The limit of an insert rose from 1,000 partitions to 4,000 for them.
+
+## Inline parts
+
+After the result above, a tiny part took about 100 µs of CPU time on each replica, and 2.1 kB for 200 bytes of rows. Merges were 35% of the profile, staging 9%,
+the state machine 8%, the collector 8%, names and references 9%, builds 6% and queries 9%.
+
+| Design | Outcome |
+| --- | --- |
+| A part with rows of many partitions | Not built. Besides the rules above, deletes, row TTLs, the insert queue and added shards would now need one for it. |
+| One node combines all scattered inserts | Not built. With Zipf loaders, half of the rounds have one active loader, so perfect combining leaves 217 parts for each insert, of about 330. By the profile, the leader's two cores would need 15.6 s for what takes 17.5. |
+| A pack as one columnar part, with a row range for each partition | Not built. A merge would decode a granule of each column of each pack for a few rows. |
+| Rows in a pack that are expanded when a part is opened | Not built. The size of a part would need the expansion, and the encoders do not repeat their bytes. |
+| **A part version with its rows in the footer** | Chosen. The log, the names, the wire format and every reader above `Segment` are unchanged. |
+
+Only batches of 16 or more partitions have inline parts, because one such source makes a merge read whole columns and decompress its strings. As a check, the tests
+of statements, rollups and deletes passed once with every small part inline.
+
+| Change | Gain |
+| --- | --- |
+| Inline parts; the small partitions of a batch are views of one copy; partition names reuse their formatters | 16.4 to 11.2 CPU-seconds per million rows on 4 busy CPUs. A part has about 0.9 kB. Merges 27 to 16 s of the profile, staging 8.8 to 5.3, builds 6.1 to 2.6. |
+| A pack has a table without pointers, in place of two names and a map entry for each part; retired parts wait in a queue | 7.4 to 7.0, without Zipf loaders. Removals 7.0% to 3.2% of the profile, activations 2.1% to 1.0%, but the search in a pack rose from 1.3% to 3.1%. |
+| A part remembers its index in the pack; idle merge workers wake only after a change | Those searches 5.6% to 2.7%. The wakeups were not measured alone. |
+| Dropped: packs of a flood stay in the part cache (the commit "Remember where a part is packed") | 17.2, 17.5 and 15.9 s against 17.7, 17.4 and 17.6, for 330 MiB more on each node |
+| Dropped: one worker for tiny merges, to leave a core to the network | 17.6, 18.3 and 17.6 s against 17.2, 17.5 and 15.9. More parts wait, which costs CPU time. |
+| Dropped: a scattered insert waits for no batch of fewer than three | 18.0, 17.8 and 17.0 s against 17.6, 18.3 and 17.6 |
+
+The times are for 10 million rows with `--zipf-loaders --parts 80 --lag-rows 100000`, on the quiet machine of the result above, in alternating runs. The same rows in one partition took
+5.2, 5.3 and 5.7 s. **Late rows now take 3.3 times as long with Zipf loaders,** at 8.5 CPU-seconds per million rows against 1.9.
+
+I expected the last loader's latency to limit the drain. It does not: an insert takes 18 ms on an idle shard, and the nodes use five of their six cores to the end.
+What remains is about 50 µs for each part on each replica. No function has more than 7% of it, and most is cache misses on parts that arrived seconds earlier.
+Only fewer parts would change that much, so the part with rows of many partitions is still the next design.
 
 ## What still grows with the table
 

@@ -11,7 +11,6 @@
 package partpack
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"io/fs"
@@ -113,13 +112,7 @@ func (f *FS) OpenIn(base vfs.FS, path string, options ...vfs.OpenOption) (vfs.Fi
 
 // ReadPacked returns a copy of file if it is packed. If the pack is truncated, so is the part.
 func (f *FS) ReadPacked(file inventory.File, hint *Hint) (data []byte, isPacked bool, err error) {
-	isPacked = f.viewMember(memberName{state: activeMember, file: file}, hint, func(p *pack, m *member) {
-		if content := p.reader.GetCachedContent(); content != nil {
-			data = bytes.Clone(content[m.offset:][:m.sizeBytes])
-		} else {
-			data, err = m.read(p.reader)
-		}
-	})
+	isPacked = f.viewMember(memberName{state: activeMember, file: file}, hint, func(p *pack, m *member) { data, err = m.read(p.reader) })
 	return data, isPacked, err
 }
 

@@ -64,7 +64,7 @@ func (f *fixture) stage() error {
 	for index, staged := range f.staged {
 		entries = append(entries, Entry{Staged: staged, SizeBytes: int64(len(f.getContent(index)))})
 	}
-	writer, err := f.CreatePack(f.staged[0].Ticket, entries, false, func(path string) (vfs.File, error) { return f.Create(path, vfs.WriteCategoryUnspecified) })
+	writer, err := f.CreatePack(f.staged[0].Ticket, entries, func(path string) (vfs.File, error) { return f.Create(path, vfs.WriteCategoryUnspecified) })
 	if err != nil {
 		return err
 	}

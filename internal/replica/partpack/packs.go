@@ -1,6 +1,7 @@
 package partpack
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -18,8 +19,6 @@ import (
 
 const (
 	writeBufferBytes = 128 << 10
-	// A pack of up to maxCachedBytes can stay in memory, until only one in cachedShareDivisor of its parts is left.
-	maxCachedBytes, cachedShareDivisor = 8 << 20, 8
 	// maxParallelSyncs lets the file system commit the files of an unpacked pack together.
 	maxParallelSyncs = 32
 )
@@ -89,9 +88,6 @@ func (f *FS) removeMember(p *pack, m *member) error {
 	if p.removedAt.IsZero() {
 		p.removedAt = time.Now()
 	}
-	if p.liveCount == len(p.members)/cachedShareDivisor {
-		f.reopen(p)
-	}
 	return nil
 }
 
@@ -101,15 +97,12 @@ type Writer struct {
 	pack    *pack
 	entries []Entry
 	file    vfs.File
-	// buffer has the bytes that are not written yet, which are all if isCached.
-	buffer   []byte
-	isCached bool
+	buffer  *bufio.Writer
 }
 
 // CreatePack replaces the staged parts of ticket that are packed or have the names of entries. createFile creates the file of the pack.
-// The caller writes the parts of entries in their order, calls Finish, and syncs the directory. isMergedSoon keeps them in the cache,
-// because a system call for each would be a third of the cost of their merge.
-func (f *FS) CreatePack(ticket manifest.Ticket, entries []Entry, isMergedSoon bool, createFile func(path string) (vfs.File, error)) (*Writer, error) {
+// The caller writes the parts of entries in their order, calls Finish, and syncs the directory.
+func (f *FS) CreatePack(ticket manifest.Ticket, entries []Entry, createFile func(path string) (vfs.File, error)) (*Writer, error) {
 	for _, entry := range entries {
 		if _, err := f.removeNamed(memberName{state: stagedMember, staged: entry.Staged}, nil); err != nil {
 			return nil, err
@@ -125,39 +118,24 @@ func (f *FS) CreatePack(ticket manifest.Ticket, entries []Entry, isMergedSoon bo
 		return nil, errors.Join(err, f.deletePack(p))
 	}
 	p.mutex.Unlock() // Only Finish changes a pack that has neither members nor removed ones.
-	contents, last := encodeContents(entries), entries[len(entries)-1]
-	sizeBytes := last.Offset + last.SizeBytes
-	w := &Writer{fs: f, pack: p, entries: entries, file: file, isCached: isMergedSoon && sizeBytes <= maxCachedBytes}
-	if !w.isCached {
-		sizeBytes = min(sizeBytes, writeBufferBytes+MaxPartBytes)
-	}
-	w.buffer = append(make([]byte, 0, sizeBytes), contents...)
+	w := &Writer{fs: f, pack: p, entries: entries, file: file, buffer: bufio.NewWriterSize(file, writeBufferBytes)}
+	_, _ = w.buffer.Write(encodeContents(entries)) // The buffer keeps an error for the next call.
 	return w, nil
 }
 
-func (w *Writer) Write(data []byte) (_ int, err error) {
-	if w.buffer = append(w.buffer, data...); !w.isCached && len(w.buffer) >= writeBufferBytes {
-		_, err = w.file.Write(w.buffer)
-		w.buffer = w.buffer[:0]
-	}
-	return len(data), err
-}
+func (w *Writer) Write(data []byte) (int, error) { return w.buffer.Write(data) }
 
 // Finish syncs the pack, and shows its parts. If that fails or transferError is not nil, it deletes the pack.
 func (w *Writer) Finish(transferError error) error {
 	err := transferError
 	if err == nil {
-		_, err = w.file.Write(w.buffer)
-		err = errors.Join(err, w.file.Sync())
+		err = errors.Join(w.buffer.Flush(), w.file.Sync())
 	}
 	err = errors.Join(err, w.file.Close())
 	w.pack.mutex.Lock()
 	defer w.pack.mutex.Unlock()
 	if err != nil {
 		return errors.Join(err, w.fs.deletePack(w.pack))
-	}
-	if w.isCached {
-		w.pack.reader.CacheContent(w.buffer)
 	}
 	w.fs.addMembers(w.pack, w.entries, func(int) memberState { return stagedMember })
 	return nil
@@ -209,9 +187,7 @@ func (f *FS) renamePack(p *pack, target packName) error {
 	err := f.FS.Rename(p.path, path)
 	if err == nil {
 		unusedName, p.name, p.path = p.name, target, path
-		content := p.reader.GetCachedContent()
 		f.reopen(p)
-		p.reader.CacheContent(content)
 		f.indexPack(target.getActiveKey(), p)
 	}
 	f.mutex.Lock()

@@ -27,7 +27,7 @@ const (
 
 // ReceiveStaged is Receive for all files of one ticket, whose parts source has in order, and then Finish.
 func (r *Receiver) ReceiveStaged(source io.Reader, files []inventory.StagedFile, parts []manifest.NewPart, reservation *diskbudget.Reservation) error {
-	pack, err := r.Store.createPack(files, parts, r.Usage, reservation)
+	pack, err := r.Store.createPack(files, parts, reservation)
 	var buffer []byte
 	for index := 0; index < len(files) && err == nil; index++ {
 		if sizeBytes := parts[index].SizeBytes; pack == nil || sizeBytes > partpack.MaxPartBytes {
@@ -45,7 +45,7 @@ func (r *Receiver) ReceiveStaged(source io.Reader, files []inventory.StagedFile,
 }
 
 // createPack returns nil if files are not to be packed.
-func (s *Store) createPack(files []inventory.StagedFile, parts []manifest.NewPart, usage writecache.Usage, reservation *diskbudget.Reservation) (*partpack.Writer, error) {
+func (s *Store) createPack(files []inventory.StagedFile, parts []manifest.NewPart, reservation *diskbudget.Reservation) (*partpack.Writer, error) {
 	minPackedParts := cmp.Or(s.MinPackedParts, defaultMinPackedParts)
 	if len(files) < minPackedParts || s.FormatVersion.Get() < clusterformat.Version4 {
 		return nil, nil
@@ -60,7 +60,7 @@ func (s *Store) createPack(files []inventory.StagedFile, parts []manifest.NewPar
 	if len(entries) < minPackedParts {
 		return nil, nil
 	}
-	return s.packs.CreatePack(files[0].Ticket, entries, usage == writecache.ReadSoon, func(path string) (vfs.File, error) {
+	return s.packs.CreatePack(files[0].Ticket, entries, func(path string) (vfs.File, error) {
 		return s.CreateFile(path, sizeBytes, writecache.Uncached, reservation)
 	})
 }

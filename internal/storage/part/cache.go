@@ -142,41 +142,18 @@ type cacheEntry struct {
 	indexInFile int // The position in key.file.entries.
 }
 
-// contentOffset is the offset in the key of a whole file.
-const contentOffset = -1
-
-// CacheContent keeps data, which is nil or all bytes of the file, until the file is closed or the memory is needed.
-func (f *File) CacheContent(data []byte) {
-	if data != nil {
-		_, _ = loadCached(cacheKey{f, contentOffset}, func() ([]byte, int, error) { return data, cap(data), nil }) // Only that function could fail.
-	}
-}
-
-// GetCachedContent returns the read-only data of CacheContent, or nil.
-func (f *File) GetCachedContent() []byte {
-	data, _ := findCached[[]byte](cacheKey{f, contentOffset})
-	return data
-}
-
-func findCached[T any](key cacheKey) (value T, isCached bool) {
-	c := key.file.cache
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	element := c.elements[key]
-	if element == nil {
-		return value, false
-	}
-	c.entries.MoveToFront(element)
-	return element.Value.(*cacheEntry).value.(T), true
-}
-
 // loadCached returns the cached value of key, or caches the result of load, which returns a value and its size.
 func loadCached[T any](key cacheKey, load func() (T, int, error)) (T, error) {
 	const entryOverheadBytes = 160
 	c := key.file.cache
-	if value, isCached := findCached[T](key); isCached {
-		return value, nil
+	c.mutex.Lock()
+	if element := c.elements[key]; element != nil {
+		c.entries.MoveToFront(element)
+		value := element.Value.(*cacheEntry).value
+		c.mutex.Unlock()
+		return value.(T), nil
 	}
+	c.mutex.Unlock()
 	value, sizeBytes, err := load()
 	if err != nil {
 		return value, err
