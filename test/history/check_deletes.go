@@ -112,7 +112,7 @@ func checkDeletes(history *History) (violations []Violation) {
 		}
 	}
 	batches, isReported := indexDeletableBatches(history), map[uint64]bool{}
-	ids, voidedCount := slices.Sorted(maps.Keys(batches)), countVoidedRows(history, deleteTableName)
+	ids := slices.Sorted(maps.Keys(batches))
 	for _, read := range history.DeletableReads {
 		if read.Outcome != Succeeded {
 			continue
@@ -133,7 +133,7 @@ func checkDeletes(history *History) (violations []Violation) {
 				incomplete = append(incomplete, id)
 			}
 		}
-		if len(incomplete) > voidedCount {
+		if len(incomplete) > countVoidedRows(history, deleteTableName, read.End) {
 			violations = append(violations, Violation{DeleteSparesOthers, fmt.Sprintf("the batches %v lack permanent rows in %s", incomplete, read.Operation)})
 		}
 	}

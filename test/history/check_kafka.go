@@ -16,7 +16,6 @@ func checkKafka(history *History) (violations []Violation) {
 	for _, batch := range history.KafkaBatches {
 		batches[batch.ID] = batch
 	}
-	voidedCount := countVoidedRows(history, kafkaTableName)
 	reads := slices.DeleteFunc(slices.Clone(history.KafkaReads), func(read KafkaRead) bool { return read.Outcome != Succeeded })
 	for _, read := range reads {
 		if read.Repeated != nil || read.Wrong != nil {
@@ -27,6 +26,7 @@ func checkKafka(history *History) (violations []Violation) {
 				report(MessageIsStoredOnce, "batch %d has the messages %b, which were aborted or never sent: %s", id, read.Messages[id], read.Operation)
 			}
 		}
+		voidedCount := countVoidedRows(history, kafkaTableName, read.End)
 		if id, earlier, isFound := findVanishedMessage(history, read, reads); isFound && voidedCount == 0 {
 			report(MessageIsStoredOnce, "batch %d has the messages %b: %s; it had %b: %s", id, read.Messages[id], read.Operation, earlier.Messages[id], earlier.Operation)
 		}

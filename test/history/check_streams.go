@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
@@ -22,7 +23,6 @@ func checkStreams(history *History) (violations []Violation) {
 			report(ErrorsAreRetryable, "offsets %v of stream %d: %s", answer.Sent, answer.Stream, answer.Operation)
 		}
 	}
-	voidedCount := countVoidedRows(history, streamTableName)
 	finalAbsentCounts := map[uint64]int{}
 	for _, read := range history.StreamReads {
 		if read.Outcome != Succeeded {
@@ -38,7 +38,7 @@ func checkStreams(history *History) (violations []Violation) {
 		if read.IsFinal {
 			finalAbsentCounts[read.Stream] = max(finalAbsentCounts[read.Stream], len(absent))
 		}
-		if absent != nil && voidedCount == 0 {
+		if absent != nil && countVoidedRows(history, streamTableName, read.End) == 0 {
 			report(ConsumedIsPresent, "stream %d lacks the offsets %v: %s; the answer that declared %v consumed: %s",
 				read.Stream, absent[:min(len(absent), 20)], read.Operation, answer.Consumed, answer.Operation)
 		}
@@ -50,17 +50,17 @@ func checkStreams(history *History) (violations []Violation) {
 			report(ConsumedIsPresent, "stream %d has the end_offset %d: %s; the saved batch %v: %s", stream, read.EndOffset, read.Operation, batch.Sent, batch.Operation)
 		}
 	}
-	if voidedCount > 0 && absentCount > voidedCount {
+	if voidedCount := countVoidedRows(history, streamTableName, endOfTime); voidedCount > 0 && absentCount > voidedCount {
 		report(ReportIsTrue, "the streams lack %d records, and %d were voided", absentCount, voidedCount)
 	}
 	return violations
 }
 
-// countVoidedRows returns the rows of a table that an operator has given up. The offsets of a stream stay consumed.
-func countVoidedRows(history *History, tableName string) (count int) {
+// countVoidedRows returns the rows of a table that an operator can have given up before end. The offsets of a stream stay consumed.
+func countVoidedRows(history *History, tableName string, end time.Duration) (count int) {
 	for _, fault := range history.DataLossFaults {
 		for _, restore := range fault.Restores {
-			if strings.HasSuffix(restore.Table, "."+tableName) {
+			if fault.Start < end && strings.HasSuffix(restore.Table, "."+tableName) {
 				count += int(restore.Actual.VoidedRowCount)
 			}
 		}

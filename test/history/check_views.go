@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
@@ -10,21 +11,25 @@ import (
 // checkViews returns the violations of the promises about the materialized view.
 func checkViews(history *History) []Violation {
 	// A void takes the rows of one partition of a batch, from the source or from the target.
-	voidedCount := countVoidedRows(history, viewSourceName) + countVoidedRows(history, viewTargetName)
-	return checkCountedBatches(history, ViewIsExact, "the view", history.ViewInserts, history.ViewReads, voidedCount)
+	countVoidedBatches := func(end time.Duration) int {
+		return countVoidedRows(history, viewSourceName, end) + countVoidedRows(history, viewTargetName, end)
+	}
+	return checkCountedBatches(history, ViewIsExact, "the view", history.ViewInserts, history.ViewReads, countVoidedBatches)
 }
 
 // checkGrowth returns the violations of the promises about the tables that get more shards.
 func checkGrowth(history *History) []Violation {
-	voidedCount := 0
-	for index := range growingTableCount {
-		voidedCount += countVoidedRows(history, fmt.Sprint(growingTablePrefix, index)) / viewBatchRows
+	countVoidedBatches := func(end time.Duration) (count int) {
+		for index := range growingTableCount {
+			count += countVoidedRows(history, fmt.Sprint(growingTablePrefix, index), end) / viewBatchRows
+		}
+		return count
 	}
-	return checkCountedBatches(history, TokenOutlivesGrowth, "a growing table", history.GrowthInserts, history.GrowthReads, voidedCount)
+	return checkCountedBatches(history, TokenOutlivesGrowth, "a growing table", history.GrowthInserts, history.GrowthReads, countVoidedBatches)
 }
 
-// checkCountedBatches reports under promise each read that lacks or miscounts more than voidedCount saved batches.
-func checkCountedBatches(history *History, promise Promise, subject string, inserts []ViewInsert, reads []ViewRead, voidedCount int) (violations []Violation) {
+// checkCountedBatches reports under promise each read that doubles a row, or lacks rows of more saved batches than were voided before its end.
+func checkCountedBatches(history *History, promise Promise, subject string, inserts []ViewInsert, reads []ViewRead, countVoidedBatches func(end time.Duration) int) (violations []Violation) {
 	report := func(promise Promise, format string, arguments ...any) {
 		violations = append(violations, Violation{promise, fmt.Sprintf(format, arguments...)})
 	}
@@ -44,6 +49,9 @@ func checkCountedBatches(history *History, promise Promise, subject string, inse
 		if read.Outcome != Succeeded {
 			continue
 		}
+		if read.Doubled != nil {
+			report(promise, "%s has doubled rows of the batches %v: %s", subject, read.Doubled, read.Operation)
+		}
 		for _, batch := range read.Exact {
 			if !slices.ContainsFunc(attemptsByBatch[batch], func(attempt Operation) bool { return attempt.Outcome != Refused && attempt.Start < read.End }) {
 				report(RefusedIsAbsent, "%s has batch %d, whose attempts were refused: %s", subject, batch, read.Operation)
@@ -58,7 +66,7 @@ func checkCountedBatches(history *History, promise Promise, subject string, inse
 				absent = append(absent, batch)
 			}
 		}
-		if slices.Sort(absent); len(absent)+len(read.Wrong) > voidedCount {
+		if slices.Sort(absent); len(absent)+len(read.Wrong) > countVoidedBatches(read.End) {
 			report(promise, "%s lacks the saved batches %v, and has other totals for %v: %s", subject, absent, read.Wrong, read.Operation)
 		}
 	}

@@ -31,3 +31,25 @@ func TestCheckViewsFindsEachViolation(t *testing.T) {
 		}
 	}
 }
+
+func TestVoidExcusesOnlyAbsentRowsOfLaterReads(t *testing.T) {
+	history := History{
+		GrowthInserts: []ViewInsert{{Operation{Start: 1, End: 2, Outcome: Succeeded}, 1}},
+		DataLossFaults: []DataLossFault{{Kind: VoidMissing, Start: 5, DamageTime: 6,
+			Restores: []TableRestore{{Table: "d." + growingTablePrefix + "0", Actual: RestoreResult{VoidedRowCount: viewBatchRows}}}}},
+	}
+	earlier, later := Operation{Start: 3, End: 4, Outcome: Succeeded}, Operation{Start: 7, End: 8, Outcome: Succeeded}
+	for _, test := range []struct {
+		read          ViewRead
+		expectedCount int
+	}{
+		{ViewRead{Operation: later}, 0},
+		{ViewRead{Operation: earlier}, 1},
+		{ViewRead{Operation: later, Wrong: []uint64{1}, Doubled: []uint64{1}}, 1},
+	} {
+		history.GrowthReads = []ViewRead{test.read}
+		if violations := checkGrowth(&history); len(violations) != test.expectedCount {
+			t.Errorf("%+v has the violations %v, expected %d", test.read, violations, test.expectedCount)
+		}
+	}
+}

@@ -38,6 +38,8 @@ type ViewRead struct {
 	FirstBatch uint64
 	// Exact holds the batches that the answer counts once, in order, and Wrong all others that it has.
 	Exact, Wrong []uint64
+	// Doubled holds those of Wrong with more rows than distinct values, which no void explains.
+	Doubled []uint64 `json:",omitempty"`
 }
 
 // hasViews is false where no operator restores their tables, or a node can lack them.
@@ -104,6 +106,9 @@ func (r *runner) readCountedBatches(ctx context.Context, target *node, query str
 			read.Exact = append(read.Exact, batch)
 		} else {
 			read.Wrong = append(read.Wrong, batch)
+		}
+		if numbers[1] > numbers[3] {
+			read.Doubled = append(read.Doubled, batch)
 		}
 	}
 	appendRecord(&r.recorder, reads, read)
