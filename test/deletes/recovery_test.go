@@ -174,3 +174,18 @@ func TestUnfinishedDeleteSurvivesGrowthAndRename(t *testing.T) {
 	f.expectResult(selectUsers, "[1,2,2,2,2,2,2]")
 	f.waitForNoTrace(formatEmail(1))
 }
+
+func TestBackupUndoesDeleteOnlyAfterDrop(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	const undo = "ALTER TABLE events ATTACH BACKUP 'before' SETTINGS allow_deleted_rows = 1"
+	f.save("a", 1, 2)
+	f.run("ALTER TABLE events FREEZE WITH NAME 'before'", "SYSTEM STOP MERGES events", "DELETE FROM events WHERE user_id = 1")
+	f.expectError(undo, "drop these partitions")
+	f.run("SYSTEM START MERGES events", "DELETE FROM events WHERE 1 SETTINGS mutations_sync = 2")
+	f.expectError(undo, "drop these partitions")
+
+	f.save("b", 3)
+	f.run("ALTER TABLE events FREEZE WITH NAME 'after'", "TRUNCATE TABLE events", undo, undo, "ALTER TABLE events ATTACH BACKUP 'after' SETTINGS allow_non_empty_tables = 1")
+	f.expectUsers("[1,2,3]")
+}

@@ -43,6 +43,7 @@ func TestTTLRemovesSingleRows(t *testing.T) {
 
 	f.run("ALTER TABLE t MODIFY TTL time + INTERVAL 10 DAY SETTINGS mutations_sync = 1")
 	f.expectResult("SELECT days, count() FROM t GROUP BY days", "60000 5")
+	f.node.WaitForResult(t, "SELECT min(is_done) FROM system.mutations", "1") // The entry that finishes a delete interrupts a load.
 	f.run("ALTER TABLE t REMOVE TTL", "TRUNCATE TABLE t", "ALTER TABLE t ON CLUSTER '{cluster}' ATTACH BACKUP 'before' PARTITION 1")
 	f.expectResult("SELECT days FROM t ORDER BY days", "30, 400, 60000")
 	f.expectError("ALTER TABLE t MATERIALIZE TTL", "has no TTL")

@@ -34,6 +34,9 @@ func (x *execution) deleteRows(ctx context.Context, statement *sql.AlterTable) e
 	if slices.ContainsFunc(statement.Commands, func(command sql.AlterCommand) bool { return command.Kind != sql.DeleteRows }) {
 		return errcode.New(errcode.NotImplemented, "DELETE together with other ALTER commands is not supported")
 	}
+	if x.settings.ReadScope == settings.ReadScopeReplica {
+		return errcode.New(errcode.BadArguments, "a DELETE removes rows in every shard, so it is not supported with read_scope = 'replica'; use read_scope = 'cluster'")
+	}
 	name := x.qualify(statement.Table)
 	if _, err := x.resolveCurrentTable(ctx, name); err != nil {
 		return err

@@ -125,6 +125,12 @@ func (g *Backups) loadBackup(ctx context.Context, request BackupRequest, directo
 		}
 		files = r.listFiles(false)
 	}
+	var unchangedIDs []string
+	if request.AllowsDeletedRows {
+		if unchangedIDs, err = r.listPartitionsWithLaterDeletes(); err != nil {
+			return err
+		}
+	}
 	r.snapshot.Release()
 	r.isCommanded = true
 	hasRetriedInsert, err := r.excludeRetriedInserts(ctx, files)
@@ -161,6 +167,10 @@ func (g *Backups) loadBackup(ctx context.Context, request BackupRequest, directo
 	case err == nil && withheldIDs != nil:
 		return errcode.New(errcode.BadArguments, "the backup also has rows that were detached at its FREEZE, and that the table lacks; all others were loaded. "+
 			"Add them as visible rows with SETTINGS allow_non_empty_tables = 1. Their partition IDs: %s", replay.FormatPartitionIDs(withheldIDs))
+	case err == nil && unchangedIDs != nil:
+		return errcode.New(errcode.BadArguments, "no row that a DELETE or the TTL has removed returns to an insert that the table still has; all other inserts "+
+			"were loaded. To return those rows, FREEZE the table under another name, drop these partitions, and load first this backup and then that one "+
+			"with allow_non_empty_tables = 1. Their partition IDs: %s", replay.FormatPartitionIDs(unchangedIDs))
 	}
 	return err
 }

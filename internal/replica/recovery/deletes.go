@@ -86,6 +86,31 @@ func (r *replayer) newErasedConditionError(file *replay.File) error {
 		r.erasedErrors[r.handles[file]])
 }
 
+// listPartitionsWithLaterDeletes returns the partitions in which the shard can lack more deleted rows than the backup.
+func (l *backupLoad) listPartitionsWithLaterDeletes() (ids []string, _ error) {
+	backedUp := groupByPartition(l.files)
+	for _, partition := range l.snapshot.Partitions {
+		var backupCount, shardCount uint64
+		for _, file := range backedUp[partition.ID] {
+			summary, _ := l.handles[file].Summary() // openLoad has read it.
+			backupCount += summary.DeletedRowCount
+		}
+		hasHiddenRows := false
+		for _, file := range partition.Files {
+			summary, err := file.Summary()
+			isApplied, appliedError := l.snapshot.Deletes.IsApplied(file)
+			if err := errors.Join(err, appliedError); err != nil {
+				return nil, err
+			}
+			shardCount, hasHiddenRows = shardCount+summary.DeletedRowCount, hasHiddenRows || !isApplied
+		}
+		if backedUp[partition.ID] != nil && (hasHiddenRows || shardCount > backupCount) {
+			ids = append(ids, partition.ID)
+		}
+	}
+	return ids, nil
+}
+
 func (p *salvagePass) canJudge(file *replay.File) (canJudge bool) {
 	p.Group.RunLocked(func() { canJudge = replay.CanJudge(p.Machine, file) })
 	return canJudge
