@@ -46,4 +46,5 @@ leader has committed in the last second, and a bypass ends by time.
 ## What is weaker than without a queue
 
 - A conflict of a token is found after the acknowledgement. Of two queued inserts with one token, the later can be delivered first.
-- `read_scope = 'replica'` does not wait for the queue. That would cost each such read up to 16 requests.
+- A read with `read_scope = 'replica'`, and a `FREEZE` of one node, need up to 16 other shards. A shard cannot know that it was bypassed. They first did not ask,
+  and an independent check found acknowledged rows absent from both.

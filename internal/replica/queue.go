@@ -18,7 +18,11 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
-const maxParallelQueueReads = 64
+const (
+	maxParallelQueueReads = 64
+	// backlogReadTimeout lets a shard elect a leader.
+	backlogReadTimeout = 5 * time.Second
+)
 
 // ReportQueue accompanies a snapshot of a table, which was opened before the call and has the files up to snapshotIndex.
 func (h *Host) ReportQueue(tableUUID string, snapshotIndex uint64) (report *insertqueue.Report, err error) {
@@ -29,53 +33,74 @@ func (h *Host) ReportQueue(tableUUID string, snapshotIndex uint64) (report *inse
 	return report, err
 }
 
-// WaitForDeliveries returns once each shard in barriers has delivered the inserts that it had queued at that position.
-func (h *Host) WaitForDeliveries(ctx context.Context, tableUUID string, barriers map[int]manifest.Position) error {
+// WaitForDeliveries returns once each shard in barriers has delivered the inserts that it had queued at that position for home,
+// or for all homes if that is 0.
+func (h *Host) WaitForDeliveries(ctx context.Context, tableUUID string, barriers map[int]manifest.Position, home int) error {
 	shards := slices.Sorted(maps.Keys(barriers))
 	return cmp.Or(wait.RunAll(len(shards), len(shards), func(index int) error {
-		return h.waitForDelivery(ctx, manifest.GroupID{Table: tableUUID, Shard: shards[index]}, barriers[shards[index]], 0)
+		return h.waitForDelivery(ctx, manifest.GroupID{Table: tableUUID, Shard: shards[index]}, barriers[shards[index]], home)
 	})...)
 }
 
-// DrainQueues returns once each shard of table has delivered the inserts that it had queued before the call.
-func (h *Host) DrainQueues(ctx context.Context, table *schema.Table) error {
-	if !table.HasInsertQueue() {
-		return nil
+// DrainOptions selects what DrainQueues waits for.
+type DrainOptions struct {
+	// IsOwnShardOnly omits the inserts of other homes than this node's shard.
+	IsOwnShardOnly bool
+	// SkipsUnavailable asks each shard once, and ignores one that does not answer.
+	SkipsUnavailable bool
+	// RefusesDetached fails if queued rows are detached, because those are not delivered.
+	RefusesDetached bool
+}
+
+// DrainQueues returns once the shards of table have delivered the inserts that they had queued before the call.
+func (h *Host) DrainQueues(ctx context.Context, table *schema.Table, options DrainOptions) error {
+	home := 0
+	if options.IsOwnShardOnly {
+		home = h.node.Shard
 	}
-	return cmp.Or(wait.RunAll(maxParallelQueueReads, table.ShardCount, func(index int) error {
-		group := manifest.GroupID{Table: table.UUID, Shard: index + 1}
-		for startTime := time.Now(); ; {
-			position, backlogs, err := h.config.Shards.ReadBacklogs(ctx, group)
-			if err == nil && backlogs != nil {
-				return h.waitForDelivery(ctx, group, position, 0)
+	shards, home := insertqueue.ListDeliveringShards(table, home)
+	return cmp.Or(wait.RunAll(maxParallelQueueReads, len(shards), func(index int) error {
+		group := manifest.GroupID{Table: table.UUID, Shard: shards[index]}
+		poll, err := h.config.Shards.ReadBacklogs(ctx, group)
+		for startTime := time.Now(); err != nil && !options.SkipsUnavailable; poll, err = h.config.Shards.ReadBacklogs(ctx, group) {
+			if time.Since(startTime) > backlogReadTimeout || !wait.Sleep(ctx, syncRetryDelay) {
+				return errcode.New(errcode.Get(err), "%w", &insertqueue.UnknownBacklogError{Shard: group.Shard, Cause: err})
 			}
-			if err == nil || time.Since(startTime) > leaderTimeout || !wait.Sleep(ctx, syncRetryDelay) {
+		}
+		if poll.Backlogs != nil {
+			if err := h.waitForDelivery(ctx, group, poll.Position, home); err != nil {
+				return err
+			}
+			if poll, err = h.config.Shards.ReadBacklogs(ctx, group); err != nil && options.RefusesDetached { // A detach also ends the wait.
 				return err
 			}
 		}
+		if options.RefusesDetached && poll.DetachedPartition != "" {
+			return errcode.New(errcode.BadArguments, "partition ID %s was detached while shard %d had some of its rows in the insert queue: "+
+				"attach it, run SYSTEM SYNC REPLICA ON CLUSTER, and detach it again", poll.DetachedPartition, group.Shard)
+		}
+		return nil
 	})...)
 }
 
-// WaitForOwnDeliveries is DrainQueues for the inserts whose home is this node's shard. It does not wait for a shard that is down.
-func (h *Host) WaitForOwnDeliveries(ctx context.Context, table *schema.Table) error {
-	if !table.HasInsertQueue() || h.node.Shard > table.ShardCount {
-		return nil
-	}
-	shards, home := insertqueue.ListQueueShards(schema.BlockID{}, h.node.Shard, table.ShardCount), h.node.Shard
-	if table.Growths != nil { // An insert can be queued for another home of its token.
-		shards, home = nil, 0
-		for shardNumber := range table.ShardCount {
-			shards = append(shards, shardNumber+1)
-		}
-	}
-	return cmp.Or(wait.RunAll(maxParallelQueueReads, len(shards), func(index int) error {
+// ListOwnBarriers returns the arguments of WaitForDeliveries for a read of this node's shard alone.
+func (h *Host) ListOwnBarriers(ctx context.Context, table *schema.Table) (barriers map[int]manifest.Position, home int, err error) {
+	shards, home := insertqueue.ListDeliveringShards(table, h.node.Shard)
+	polls := make([]shard.BacklogPoll, len(shards))
+	err = cmp.Or(wait.RunAll(maxParallelQueueReads, len(shards), func(index int) (err error) {
 		group := manifest.GroupID{Table: table.UUID, Shard: shards[index]}
-		position, backlogs, _ := h.config.Shards.ReadBacklogs(ctx, group)
-		if backlogs == nil {
-			return nil
+		if polls[index], err = h.config.Shards.ReadBacklogs(ctx, group); err != nil {
+			return &insertqueue.UnknownBacklogError{Shard: group.Shard, Cause: err}
 		}
-		return h.waitForDelivery(ctx, group, position, home)
+		return nil
 	})...)
+	barriers = map[int]manifest.Position{}
+	for index, poll := range polls {
+		if len(insertqueue.SelectBacklogs(poll.Backlogs, home)) > 0 {
+			barriers[shards[index]] = poll.Position
+		}
+	}
+	return barriers, home, err
 }
 
 // waitForDelivery waits for the inserts that group had queued at barrier for home, or for all homes if that is 0.

@@ -265,7 +265,7 @@ func (c *checker) checkPresentFragment(read *Read, sent, actual Fragment) {
 
 func (c *checker) checkAbsentFragment(read *Read, sent Fragment, hasOtherFragment bool) {
 	if c.canBeExpired(read, sent) {
-		if !read.IsStale && !slices.ContainsFunc(c.attempts[sent.Batch], func(attempt *Insert) bool { return c.canBeUndelivered(read, attempt) }) {
+		if !read.IsStale {
 			c.indexExpiredFragment(read, sent)
 		}
 		return
@@ -292,7 +292,7 @@ func (c *checker) checkAbsentFragment(read *Read, sent Fragment, hasOtherFragmen
 		// The refusal of an ambiguous repeat confirms the rows like a success, but writes no dropped or voided partition again.
 		isConfirmed := attempt.Outcome == Succeeded && !canBeDropped(attempt.Start) && !c.isQueuedConflict(attempt) ||
 			attempt.isAmbiguousRepeat() && !canBeDropped(firstStart) && !c.canBePartial(read, sent)
-		if isConfirmed && attempt.End < read.Start && !c.canLackSaved(read, attempt, sent) && !c.canBeUndelivered(read, attempt) {
+		if isConfirmed && attempt.End < read.Start && !c.canLackSaved(read, attempt, sent) {
 			c.reportBatch(SavedIsPresent, sent.Batch, "partition %d is absent; %s", sent.Partition, describeRead(read))
 			return
 		}

@@ -8,7 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/identity"
 )
 
-// This file has the steps and the rules of the insert queue. A read of the whole table gets no exception for it.
+// This file has the steps and the rules of the insert queue. A read gets no exception for it.
 
 // waitForDeliveries returns once no insert from before the call is queued.
 func (r *runner) waitForDeliveries(ctx context.Context) error {
@@ -57,11 +57,6 @@ func (r *runner) readRejected(ctx context.Context, source *table) error {
 // canBeQueued reports whether the attempt can have saved batch in another shard than its home.
 func (i *Insert) canBeQueued(batch Batch) bool {
 	return batch.Token != "" && batch.Shard == 0 && (i.IsQueued || i.Outcome == Unknown || i.Outcome == Succeeded && i.IsNative)
-}
-
-// canBeUndelivered reports whether read, which has the data of one node, can precede the delivery of attempt.
-func (c *checker) canBeUndelivered(read *Read, attempt *Insert) bool {
-	return read.Shard != 0 && !read.IsFinal && attempt.canBeQueued(c.history.Batches[attempt.Batch])
 }
 
 // canBeQueuedDuring reports whether the shard of fault can have had the only copy of batch in its queue.

@@ -27,11 +27,11 @@ func (e *example) addQueuedConflict(rejectedBatches ...uint32) {
 
 func TestCheckJudgesQueuedInserts(t *testing.T) {
 	requireNoViolations(t, map[string]func(*example){
-		"absent from one replica": func(e *example) { e.addQueuedInsert(); e.addRead().Shard = 1; e.addRead(0, 1) },
-		"rejected conflict":       func(e *example) { e.addQueuedConflict(1) },
+		"rejected conflict": func(e *example) { e.addQueuedConflict(1) },
 	})
 	requireViolations(t, []violationCase{
 		{"absent from the table", SavedIsPresent, func(e *example) { e.addQueuedInsert(); e.addRead(); e.addRead(0, 1) }},
+		{"absent from its shard", SavedIsPresent, func(e *example) { e.addQueuedInsert(); e.addRead().Shard = 1; e.addRead(0, 1).Shard = 1 }},
 		{"lost conflict", ConflictIsKept, func(e *example) { e.addQueuedConflict() }},
 		{"rejected without a conflict", ConflictIsKept, func(e *example) {
 			e.addQueuedConflict(1, 0)

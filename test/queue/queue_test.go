@@ -64,6 +64,9 @@ func TestDDLAppliesToQueuedRows(t *testing.T) {
 	f.enqueue("kept", 7, 8)
 	f.startNodes(f.home...)
 	f.requireResult(selectBatches, "detached\t[5]\ndropped\t[3]\nkept\t[7,8]")
+	for _, statement := range []string{"ALTER TABLE events ON CLUSTER default FREEZE WITH NAME 'backup'", "DELETE FROM events WHERE id = 6"} {
+		f.requireError(client.Request{Query: statement}, errcode.BadArguments, "partition ID 0 was detached while")
+	}
 	f.query("ALTER TABLE events ATTACH PARTITION 0")
 	f.requireResult(selectBatches, "detached\t[5,6]\ndropped\t[3]\nkept\t[7,8]")
 	f.requireResult("SELECT sum(weight) FROM events", "50")
@@ -188,4 +191,28 @@ func TestMovedTokenCountsOnce(t *testing.T) {
 	f.requireResult(selectBatches, fmt.Sprintf("%s\t[1,3]\n%s\t[4,5]\n%s\t[7]\n%s\t[10,11]", names[0], names[1], names[2], names[3]))
 	f.requireResult("SELECT id FROM events SETTINGS read_rejected_inserts = 1", "9")
 	f.Nodes[3*shardCount].WaitForResult(t, "SELECT arraySort(groupArray(id)) FROM events SETTINGS read_scope = 'replica'", "[10,11]")
+}
+
+func TestOneShardDoesNotAnswerWithoutItsQueuedRows(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.killHome()
+	f.enqueue("queued", 1, 2)
+	f.enqueue("other", 3)
+	holders := f.Nodes[:3]
+	if f.node.Query(t, "SELECT count() FROM system.insert_queue") == "0" {
+		holders = f.Nodes[3:6]
+	}
+	for _, node := range holders {
+		node.Kill()
+	}
+	f.startNodes(f.home...)
+	f.node = f.home[0]
+	const selectOwnRows, expectedText = "SELECT count() FROM events SETTINGS read_scope = 'replica'", "can have acknowledged inserts in its queue"
+	f.requireError(client.Request{Query: selectOwnRows}, errcode.AllReplicasAreStale, expectedText)
+	if !f.node.MustExecuteWithRetries(t, client.Request{Query: selectOwnRows + ", fallback_to_stale_replicas_for_distributed_queries = 1"}).Stale {
+		t.Error("the result is not marked stale")
+	}
+	f.requireError(client.Request{Query: "ALTER TABLE events FREEZE WITH NAME 'backup'"}, errcode.TooFewLiveReplicas, expectedText)
+	f.startNodes(holders...)
+	f.requireResult(selectOwnRows, "3")
 }

@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
@@ -92,7 +93,7 @@ func (e *Engine) checkSeal(ctx context.Context, sourceUUID string) (uint64, erro
 	hasInserts, err := e.hasUnarchivedInserts(ctx, source, source.Seal.PartitionIDs)
 	// Every shard has now logged the seal, and queues no further insert into those partitions. A delivery ignores it.
 	if err == nil && !hasInserts && source.HasInsertQueue() {
-		if err = e.config.Host.DrainQueues(ctx, source); err == nil {
+		if err = e.config.Host.DrainQueues(ctx, source, replica.DrainOptions{}); err == nil {
 			hasInserts, err = e.hasUnarchivedInserts(ctx, source, source.Seal.PartitionIDs)
 		}
 	}
@@ -131,7 +132,7 @@ func (e *Engine) archiveViews(ctx context.Context, sourceUUID string, sealedIDs 
 	if err := e.maintainReplicas(ctx, e.listNodes(source, true), maintenanceRequest{Action: string(sql.SyncReplica), TableUUID: sourceUUID}); err != nil {
 		return err
 	}
-	if err := e.config.Host.DrainQueues(ctx, source); err != nil {
+	if err := e.config.Host.DrainQueues(ctx, source, replica.DrainOptions{}); err != nil {
 		return err
 	}
 	if err := e.executeArchiveStep(ctx, ddl.ArchiveStep{SourceUUID: sourceUUID, Action: ddl.BeginArchive, SealedPartitionIDs: sealedIDs}); err != nil {

@@ -106,7 +106,9 @@ func (x *execution) commitDelete(ctx context.Context, planned *ddl.DeleteRows, c
 		return err
 	}
 	// A retry that overtook the delivery of an earlier insert would be stored as a later one, with all its rows.
-	if err := x.waitForQueue(ctx, planned.Definition, true); err != nil {
+	if err := x.waitForQueue(ctx, planned.Definition, replica.DrainOptions{RefusesDetached: true}); errcode.Is(err, errcode.BadArguments) {
+		return fmt.Errorf("nothing was deleted: %w", err)
+	} else if err != nil {
 		return errcode.New(errcode.TableIsReadOnly, "nothing was deleted: %v", err)
 	}
 	if planned.Delete.ConditionID, err = x.config.Host.StoreCondition(ctx, planned.Definition, condition); err != nil {

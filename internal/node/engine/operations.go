@@ -61,7 +61,7 @@ func (x *execution) runSystem(ctx context.Context, statement *sql.System) error 
 	}
 	return runForEach(tables, func(table *schema.Table) string { return "table " + ddl.GetName(table).String() }, func(table *schema.Table) error {
 		if statement.Kind == sql.SyncReplica {
-			if err := x.waitForQueue(ctx, table, statement.Cluster != ""); err != nil {
+			if err := x.waitForQueue(ctx, table, replica.DrainOptions{IsOwnShardOnly: statement.Cluster == "", SkipsUnavailable: statement.Cluster == ""}); err != nil {
 				return err
 			}
 		}

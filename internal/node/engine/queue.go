@@ -5,20 +5,17 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/statements/query"
 )
 
-// waitForQueue returns once the inserts that were queued before the call are in their homes. Without onCluster, it waits only
-// for those of this node's shard.
-func (e *Engine) waitForQueue(ctx context.Context, table *schema.Table, onCluster bool) error {
-	if !onCluster {
-		return e.config.Host.WaitForOwnDeliveries(ctx, table)
-	}
-	if err := e.checkShardCount(table); err != nil {
+// waitForQueue returns once the inserts that were queued before the call are in their homes.
+func (e *Engine) waitForQueue(ctx context.Context, table *schema.Table, options replica.DrainOptions) error {
+	if err := e.checkShardCount(table); err != nil && !options.IsOwnShardOnly {
 		return err
 	}
-	return e.config.Host.DrainQueues(ctx, table)
+	return e.config.Host.DrainQueues(ctx, table, options)
 }
 
 // queueRow has Home 0 for the rejected inserts.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/query"
@@ -140,7 +141,7 @@ func (e *Engine) newPartTotalColumn(name string, getValue func(replica.PartInfo)
 func (e *Engine) defineDetachedParts() *query.VirtualTable {
 	type row = *tableItem[replica.DetachedPart]
 	return newItemTable(e, e.config.Host.ListDetachedParts,
-		stringColumn("partition_id", func(r row) string { return r.item.PartitionID }),
+		stringColumn("partition_id", func(r row) string { return manifest.GetTargetPartition(r.item.PartitionID) }),
 		stringColumn("name", func(r row) string { return r.item.Name }),
 		uint64Column("bytes_on_disk", func(r row) uint64 { return r.item.SizeBytes }),
 		timeColumn("modification_time", func(r row) time.Time { return getModificationTime(r.item.Path) }),

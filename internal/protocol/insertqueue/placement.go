@@ -33,6 +33,21 @@ func ListQueueShards(blockID schema.BlockID, home, shardCount int) []int {
 	return shards
 }
 
+// ListDeliveringShards returns the shards that can have queued inserts for home, or for any home if that is 0. backlogHome is the
+// argument of SelectBacklogs that finds those inserts: after ADD SHARDS, one can be queued for another home of its token.
+func ListDeliveringShards(table *schema.Table, home int) (shards []int, backlogHome int) {
+	switch {
+	case !table.HasInsertQueue() || home > table.ShardCount:
+		return nil, home
+	case home != 0 && table.Growths == nil:
+		return ListQueueShards(schema.BlockID{}, home, table.ShardCount), home
+	}
+	for index := range table.ShardCount {
+		shards = append(shards, index+1)
+	}
+	return shards, 0
+}
+
 // CanQueuePartition reports whether the IDs of the queued and the rejected rows of a partition are valid.
 func CanQueuePartition(home int, partitionID string) bool {
 	return manifest.IsValidPartitionID(manifest.MakeQueuedPartition(home, partitionID)) && manifest.IsValidPartitionID(manifest.MakeRejectedPartition(partitionID))

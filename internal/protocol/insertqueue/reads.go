@@ -1,6 +1,7 @@
 package insertqueue
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -14,6 +15,16 @@ type Backlog struct {
 	// OldestIndex and OldestUnixTime are those of the first entry.
 	OldestIndex    uint64
 	OldestUnixTime int64
+}
+
+// UnknownBacklogError says that Shard has not reported its queue.
+type UnknownBacklogError struct {
+	Shard int
+	Cause error
+}
+
+func (e *UnknownBacklogError) Error() string {
+	return fmt.Sprintf("shard %d can have acknowledged inserts in its queue: %v", e.Shard, e.Cause)
 }
 
 // ListHomes returns the homes of ListBacklogs, at a cost that does not grow with the queue.
@@ -48,6 +59,19 @@ func ListBacklogs(state *manifest.Manifest) []Backlog {
 		}
 	}
 	return slices.SortedFunc(maps.Values(backlogs), func(a, b Backlog) int { return a.Home - b.Home })
+}
+
+// FindDetachedPartition returns the lowest ID of a partition that was detached while a shard had queued rows of it, or "".
+// Those rows are no backlog, and reach their home only after an attach.
+func FindDetachedPartition(state *manifest.Manifest) (targetID string) {
+	for id, partition := range state.Partitions {
+		if len(partition.GetAttachedParts()) < len(partition.Parts) && manifest.GetQueuedHome(id) != 0 {
+			if target := manifest.GetTargetPartition(id); targetID == "" || target < targetID {
+				targetID = target
+			}
+		}
+	}
+	return targetID
 }
 
 // SelectBacklogs returns that of home, or all backlogs if home is 0.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
@@ -136,7 +137,7 @@ func (g *Group) startRead(id uint64, read *Read) {
 		reply.DetachedRows = g.manifest.GetDetachedRows()
 	}
 	if read.ListsBacklogs {
-		reply.Backlogs = g.ListBacklogs()
+		reply.Backlogs, reply.DetachedQueuePartition = g.ListBacklogs(), insertqueue.FindDetachedPartition(g.manifest)
 	}
 	if read.Streams != nil {
 		if reply.Streams = g.DescribeStreams(*read.Streams); reply.Streams == nil {

@@ -107,6 +107,8 @@ type Reply struct {
 	// Backlogs answers Read.ListsBacklogs.
 	Backlogs         []insertqueue.Backlog `cbor:"80,keyasint,omitempty"`
 	LacksOnlyReplica bool                  `cbor:"81,keyasint,omitempty"` // See Decision.
+	// DetachedQueuePartition accompanies Backlogs. See insertqueue.FindDetachedPartition.
+	DetachedQueuePartition string `cbor:"83,keyasint,omitempty"`
 	// Rates answers an empty request.
 	Rates insertqueue.Rates `cbor:"82,keyasint,omitzero"`
 	// ReservedIndex is the last applied index at a Reserve.

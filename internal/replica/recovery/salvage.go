@@ -221,10 +221,20 @@ func (p *salvagePass) offerFiles(ctx context.Context, files []*replay.File, isAp
 		selection.SavedPartitions = slices.Concat(selection.SavedPartitions, p.history.ListSettledPartitions(candidate))
 		return holdFiles(candidate)
 	}
-	p.observeSaved = func(candidate replay.Candidate) { holdFiles(candidate) }
+	var resolvedKeys []uint64 // A delivery removes the record of a queued insert, so a review would find its replay absent.
+	p.observeSaved = func(candidate replay.Candidate) {
+		if !holdFiles(candidate) && isApproved && manifest.GetQueuedHome(candidate.Shares[0].File.Partition) != 0 {
+			for _, share := range candidate.Shares {
+				resolvedKeys = append(resolvedKeys, p.getCopyKey(share.File, share.Insert))
+			}
+		}
+	}
 	p.observeRefusal = p.observeSaved
 	replay.SortByEvidence(files)
 	conflicting, err := p.replayFiles(ctx, files)
+	if resolvedKeys != nil {
+		err = errors.Join(err, p.addDiscardedKeys(resolvedKeys))
+	}
 	for _, file := range conflicting {
 		reasons[file] = reasons[file].Join(replay.Conflict)
 	}

@@ -28,15 +28,16 @@ func (c *Client) Dequeue(ctx context.Context, group manifest.GroupID, dequeue *r
 }
 
 // ReadBacklogs returns a confirmed position of group, and its insert queue there.
-func (c *Client) ReadBacklogs(ctx context.Context, group manifest.GroupID) (manifest.Position, []insertqueue.Backlog, error) {
+func (c *Client) ReadBacklogs(ctx context.Context, group manifest.GroupID) (BacklogPoll, error) {
 	reply, err := c.call(ctx, group, replication.Request{Read: &replication.Read{ListsBacklogs: true}}, readRetryWindow)
-	return reply.Position, reply.Backlogs, err
+	return BacklogPoll{reply.Position, reply.Backlogs, reply.DetachedQueuePartition}, err
 }
 
 // BacklogPoll is the result of ReadBacklogs.
 type BacklogPoll struct {
-	Position manifest.Position
-	Backlogs []insertqueue.Backlog
+	Position          manifest.Position
+	Backlogs          []insertqueue.Backlog
+	DetachedPartition string // See insertqueue.FindDetachedPartition.
 }
 
 // PollBacklogs is a paced ReadBacklogs that concurrent callers share, so its position can be from before the call.
@@ -44,8 +45,7 @@ func (c *Client) PollBacklogs(ctx context.Context, group manifest.GroupID) (Back
 	select {
 	case result := <-c.backlogPolls.DoChan(group.String(), func() (any, error) {
 		time.Sleep(backlogPollInterval)
-		position, backlogs, err := c.ReadBacklogs(context.WithoutCancel(ctx), group)
-		return BacklogPoll{position, backlogs}, err
+		return c.ReadBacklogs(context.WithoutCancel(ctx), group)
 	}):
 		return result.Val.(BacklogPoll), result.Err
 	case <-ctx.Done():

@@ -177,6 +177,9 @@ func (d *distribution) run(ctx context.Context) error {
 	d.mutex.Lock()
 	d.unreadDistributions = slices.DeleteFunc(d.unreadDistributions, func(other *distribution) bool { return other == d })
 	d.mutex.Unlock()
+	if err := d.waitForOwnQueue(ctx); err != nil {
+		return err
+	}
 	d.queueCheck, d.isWhole = d.newQueueCheck(), !d.canUseRelays()
 	var targets []*target
 	var err error

@@ -8,8 +8,11 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -22,12 +25,17 @@ const (
 	// A statement waits for up to deliveryTimeout, or for staleDeliveryTimeout if it can then be answered as stale.
 	deliveryTimeout      = 10 * time.Second
 	staleDeliveryTimeout = time.Second
+	// unknownBacklogTimeout lets a shard that does not report its queue elect a leader.
+	unknownBacklogTimeout = 2 * time.Second
+	queueRetryDelay       = 50 * time.Millisecond
 )
 
 // Queue is the part of *replica.Host that concerns the insert queue.
 type Queue interface {
 	ReportQueue(tableUUID string, snapshotIndex uint64) (*insertqueue.Report, error)
-	WaitForDeliveries(ctx context.Context, tableUUID string, barriers map[int]manifest.Position) error
+	WaitForDeliveries(ctx context.Context, tableUUID string, barriers map[int]manifest.Position, home int) error
+	ListOwnBarriers(ctx context.Context, table *schema.Table) (barriers map[int]manifest.Position, home int, err error)
+	CheckHead(ctx context.Context, group manifest.GroupID) error
 	HasRegistryFault(ctx context.Context, tableUUID string) bool
 }
 
@@ -115,24 +123,64 @@ func (r *fragmentRun) reportQueue(snapshot *part.Snapshot) error {
 }
 
 // waitForQueue returns nil if a statement that has ended with queued can start again.
-func (e *Executor) waitForQueue(ctx context.Context, s *session, state *queueState, queued *queuedInsertsError) (err error) {
-	for startTime := time.Now(); ; {
-		waitContext, cancel := context.WithTimeout(ctx, staleDeliveryTimeout)
-		err = e.config.Queue.WaitForDeliveries(waitContext, queued.tableUUID, queued.barriers)
-		if cancel(); ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		staleReads := s.Settings.GetStaleReads()
-		if err == nil || staleReads == settings.StaleReadsAlways ||
-			staleReads == settings.StaleReadsWithoutRegistry && e.config.Queue.HasRegistryFault(ctx, queued.tableUUID) {
-			state.settledTables.Store(queued.tableUUID, true)
-			state.isStale = state.isStale || err != nil
-			return nil
-		}
-		if time.Since(startTime) >= deliveryTimeout {
-			return errcode.New(errcode.AllReplicasAreStale, "the result would be stale after a wait of %v: %w", deliveryTimeout, err)
-		}
+func (e *Executor) waitForQueue(ctx context.Context, s *session, state *queueState, queued *queuedInsertsError) error {
+	isStale, err := e.retryQueueWait(ctx, s, queued.tableUUID, func(ctx context.Context) error {
+		return e.config.Queue.WaitForDeliveries(ctx, queued.tableUUID, queued.barriers, 0)
+	})
+	state.settledTables.Store(queued.tableUUID, true)
+	state.isStale = state.isStale || isStale
+	return err
+}
+
+// waitForOwnQueue precedes a read of this node's replica alone, which gets no reports of other shards.
+func (d *distribution) waitForOwnQueue(ctx context.Context) error {
+	source, queue := d.fragment.Source, d.config.Queue
+	if source.Table == nil || source.Scope != plan.ThisNode || queue == nil || d.session.Settings.ReadRejectedInserts {
+		return nil
 	}
+	table := source.Table.GetDefinition()
+	var barriers map[int]manifest.Position
+	var home int
+	isStale, err := d.retryQueueWait(ctx, &d.session, table.UUID, func(ctx context.Context) (err error) {
+		if barriers == nil {
+			if barriers, home, err = queue.ListOwnBarriers(ctx, table); err != nil {
+				barriers = nil
+				return err
+			}
+		}
+		return queue.WaitForDeliveries(ctx, table.UUID, barriers, home)
+	})
+	if isStale {
+		return d.markStale()
+	}
+	return err
+}
+
+// retryQueueWait repeats attempt until it succeeds, the result may be stale instead, or a timeout has passed.
+func (e *Executor) retryQueueWait(ctx context.Context, s *session, tableUUID string, attempt func(context.Context) error) (isStale bool, err error) {
+	for startTime := time.Now(); ; {
+		attemptContext, cancel := context.WithTimeout(ctx, staleDeliveryTimeout)
+		err := attempt(attemptContext)
+		if cancel(); err == nil || ctx.Err() != nil {
+			return false, context.Cause(ctx)
+		}
+		unknown, isUnknown := errors.AsType[*insertqueue.UnknownBacklogError](err)
+		switch staleReads := s.Settings.GetStaleReads(); {
+		case staleReads == settings.StaleReadsAlways, staleReads == settings.StaleReadsWithoutRegistry &&
+			(e.config.Queue.HasRegistryFault(ctx, tableUUID) || isUnknown && e.hasDamagedHead(ctx, manifest.GroupID{Table: tableUUID, Shard: unknown.Shard})):
+			return true, nil
+		case time.Since(startTime) >= deliveryTimeout, isUnknown && time.Since(startTime) >= unknownBacklogTimeout:
+			return false, errcode.New(errcode.AllReplicasAreStale, "the result would be stale after a wait of %v: %w", time.Since(startTime).Round(time.Second), err)
+		}
+		wait.Sleep(ctx, queueRetryDelay)
+	}
+}
+
+func (e *Executor) hasDamagedHead(ctx context.Context, group manifest.GroupID) bool {
+	ctx, cancel := context.WithTimeout(ctx, staleDeliveryTimeout)
+	defer cancel()
+	err := e.config.Queue.CheckHead(ctx, group)
+	return errors.Is(err, registry.ErrMissing) || errors.Is(err, registry.ErrRestored)
 }
 
 func isQueuedInsertsError(err error) bool {

@@ -13,6 +13,7 @@ import (
 
 // fakeQueue reports each shard at position 10. The last of 8 shards adds lastReport.
 type fakeQueue struct {
+	Queue // Nil, for the methods of a read of one replica.
 	shard int
 	*queueScript
 }
@@ -31,7 +32,7 @@ func (q fakeQueue) ReportQueue(string, uint64) (*insertqueue.Report, error) {
 	return report, nil
 }
 
-func (q fakeQueue) WaitForDeliveries(context.Context, string, map[int]manifest.Position) error {
+func (q fakeQueue) WaitForDeliveries(context.Context, string, map[int]manifest.Position, int) error {
 	q.waitCount.Add(1)
 	return q.waitError
 }
@@ -59,7 +60,7 @@ func TestQueueReportsReachTheStatement(t *testing.T) {
 			c.createTable("CREATE TABLE items ENGINE = MergeTree PARTITION BY value % 2 ORDER BY (value) AS SELECT number AS value FROM numbers(100)")
 			c.tables["items"].Deduplication.DigestKeyID = 1
 			for _, node := range c.nodes {
-				node.executor.maximumDirectShards, node.executor.config.Queue = maximumDirectShards, fakeQueue{node.executor.node.Shard, script}
+				node.executor.maximumDirectShards, node.executor.config.Queue = maximumDirectShards, fakeQueue{shard: node.executor.node.Shard, queueScript: script}
 			}
 			for query, expected := range map[string]string{
 				"SELECT sum(value) FROM items":                                           "4950\n",

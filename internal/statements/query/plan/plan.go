@@ -94,6 +94,9 @@ func newTable(name sql.TableName, stored *schema.Table) *Table {
 	return &Table{UUID: stored.UUID, Name: name, Version: stored.Version, ShardCount: stored.ShardCount, LastDropVersion: stored.LastDropVersion, definition: stored}
 }
 
+// GetDefinition returns nil on any other node than the one that has planned the query.
+func (t *Table) GetDefinition() *schema.Table { return t.definition }
+
 // Numbers is the sequence Start, Start+1, ... It has at most one column.
 type Numbers struct {
 	Start, Count uint64
