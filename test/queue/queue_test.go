@@ -42,7 +42,7 @@ func TestRetriesCountOnceAndConflictsAreKept(t *testing.T) {
 	f.startNodes(f.home...)
 	f.requireResult(selectBatches, "earlier\t[1,2]\nnew\t[6,7]\nreused\t[3]")
 	f.requireResult(selectBatches+" SETTINGS read_rejected_inserts = 1", "reused\t[4,5]")
-	f.waitForStatus("2 acknowledged rows are not in the table")
+	f.waitForStatus("2 acknowledged rows are kept outside the table")
 	f.query("INSERT INTO events SELECT * FROM events SETTINGS read_rejected_inserts = 1")
 	f.query("ALTER TABLE events DROP PARTITION ID 'rejected'")
 	f.waitForStatus("is HEALTHY")

@@ -152,6 +152,10 @@ func (e *Engine) finishArchive(ctx context.Context, sourceUUID string) error {
 	if err := e.maintainReplicas(ctx, e.listNodes(source, true), request); err != nil {
 		return err
 	}
+	// No shard queues under an earlier version now. Once this one counts as archived, an expiry would remove such rows uncounted.
+	if err := e.config.Host.DrainQueues(ctx, source, replica.DrainOptions{}); err != nil {
+		return err
+	}
 	request.Action = writeArchiveAction
 	var writers []topology.Node
 	for _, group := range listGroups(source) {
