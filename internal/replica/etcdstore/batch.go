@@ -32,9 +32,11 @@ type batch struct {
 	sentAt   time.Time
 }
 
-// isBatchable excludes reads, because etcd writes every nested transaction to its own log.
+// isBatchable excludes reads, because etcd writes every nested transaction to its own log. It includes a leader's other
+// writes, because every group updates the record of a replica when its node returns.
 func isBatchable(transaction *registry.Transaction) bool {
-	return transaction.Purpose == registry.PurposeAppend && transaction.SizeBytes() <= maxBatchedBytes &&
+	isLeaderWrite := transaction.Purpose == registry.PurposeAppend || transaction.Purpose == registry.PurposeMaintenance
+	return isLeaderWrite && transaction.SizeBytes() <= maxBatchedBytes &&
 		len(transaction.Puts)+len(transaction.Deletes) <= maxBatchedOperations
 }
 
