@@ -41,13 +41,14 @@ func rejoinEnsemble(ctx context.Context, client *peerClient, settings *embed.Con
 			logger.Info("joining the running ensemble for the first time")
 			return joinedID, nil
 		case slices.ContainsFunc(peers, func(peer *peerState) bool { return !peer.allowsFounding(member.Name) }):
-			if joinedID, err = replaceMember(ctx, client, settings); err == nil {
-				logger.Warn("the data directory is empty; joining the running ensemble as a new member")
-				return joinedID, nil
-			}
+			// This precedes the replacement, which can remove the founding ID and then fail.
 			if token := findBegunFounding(cluster, member.Name, peers); token != "" {
 				settings.InitialClusterToken = token
 				return 0, ctx.Err()
+			}
+			if joinedID, err = replaceMember(ctx, client, settings); err == nil {
+				logger.Warn("the data directory is empty; joining the running ensemble as a new member")
+				return joinedID, nil
 			}
 			interval = rejoinRetryInterval
 		case hasMajority:
