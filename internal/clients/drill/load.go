@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/clients/workload"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 // stage is where a shard is in the load. It decides which figure a latency counts toward.
@@ -218,7 +220,11 @@ func (l *load) runDDL(ctx context.Context, statements ...string) error {
 		return nil
 	}
 	for _, statement := range statements {
-		if _, err := l.shards[0].query(ctx, l.options.Timeout, statement); err != nil {
+		_, err := l.shards[0].query(ctx, l.options.Timeout, statement)
+		if strings.HasPrefix(statement, "ALTER ") && errcode.Is(err, errcode.Unfinished) && !errcode.IsRetryable(err) {
+			// It is in the catalog, so the shards log it before they are in sync. Verify waits for that.
+			l.reporter.addEvent(EventStep, "warning: %v", err)
+		} else if err != nil {
 			return err
 		}
 	}
