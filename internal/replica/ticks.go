@@ -23,7 +23,6 @@ func (h *Host) runTicks(ctx context.Context) {
 		}
 		hasChanged, nextExpiry := h.links.expire(now, resumedAt)
 		if hasChanged {
-			h.registry.SuspectMembers()
 			h.tickGroups()
 		}
 		if !now.Before(tickAt) {
@@ -61,7 +60,9 @@ func (h *Host) getNextTickTime(now time.Time) time.Time {
 	return now.Add(heartbeatInterval - (time.Duration(now.UnixNano())+phase)%heartbeatInterval)
 }
 
+// tickGroups follows a change of the reachable replicas.
 func (h *Host) tickGroups() {
+	h.registry.SuspectMembers()
 	for _, g := range *h.groups.Load() {
 		g.enqueueEvent(g.tick)
 	}

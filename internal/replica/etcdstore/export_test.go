@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc/connectivity"
+
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 )
@@ -60,3 +62,8 @@ func (s *Store) GetMember() int {
 
 // SetMember changes the member in use.
 func (s *Store) SetMember(member int) { s.replaceMember(s.GetMember(), member) }
+
+// WaitForDisconnection returns once the connection to the member in use has closed.
+func (s *Store) WaitForDisconnection(ctx context.Context) {
+	s.connections[s.GetMember()].WaitForStateChange(ctx, connectivity.Ready)
+}

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/connectivity"
 
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 )
@@ -121,7 +122,7 @@ func callMember[T any](ctx context.Context, s *Store, extraTime time.Duration, a
 	return response, s.recordAttempt(ctx, member, min(time.Since(start), timeout), err)
 }
 
-// SuspectMembers follows the silence of another replica, whose zone can have held the member in use. The next call
+// SuspectMembers follows the loss of another replica, whose zone can have held the member in use. The next call
 // probes first, even without a budget, because a campaign's read would wait over a second for a frozen member.
 func (s *Store) SuspectMembers() {
 	s.mutex.Lock()
@@ -132,10 +133,11 @@ func (s *Store) SuspectMembers() {
 	}
 }
 
+// isMemberUnconfirmed includes a closed connection, because a call would wait for a new one until its timeout.
 func (s *Store) isMemberUnconfirmed() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return time.Since(s.succeededAt) > probeAfterIdle
+	return time.Since(s.succeededAt) > probeAfterIdle || s.connections[s.member].GetState() != connectivity.Ready
 }
 
 // skipUnresponsiveMembers moves on to the next member that answers at all. During an election every member fails

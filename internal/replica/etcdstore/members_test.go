@@ -21,6 +21,7 @@ import (
 // fakeMember answers reads at once, and no transaction.
 type fakeMember struct {
 	etcdserverpb.UnimplementedKVServer
+	server       *grpc.Server
 	raftTerm     atomic.Uint64
 	revision     atomic.Int64
 	isFrozen     atomic.Bool      // It then answers no read either.
@@ -52,6 +53,7 @@ func startLostTransaction(t *testing.T) (store *etcdstore.Store, member *fakeMem
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		server := grpc.NewServer()
+		member.server = server
 		t.Cleanup(server.Stop)
 		etcdserverpb.RegisterKVServer(server, member)
 		go func() { _ = server.Serve(listener) }()
@@ -95,4 +97,13 @@ func TestProbePassesOverMemberThatIsBehind(t *testing.T) {
 	if store.ProbeMembers(); store.GetMember() != first {
 		t.Fatalf("the store uses the member at revision 0, expected member %d at revision 5", first)
 	}
+}
+
+func TestCallDoesNotWaitForKilledMember(t *testing.T) {
+	t.Parallel()
+	store, member, result := startLostTransaction(t)
+	member.server.Stop()
+	<-result
+	store.WaitForDisconnection(t.Context())
+	require.NoError(t, store.ReadGroup(t.Context()))
 }
