@@ -38,6 +38,9 @@ On 120 machines without a fault, that rule began 1,356 bypasses in 40 s and queu
 2-5 s to 23 s, because a bypass lasted until the deliveries had caught up, which the weakest shard never did. Now the probe also returns the rows that the
 leader has committed in the last second, and a bypass ends by time.
 
+**Wrong guess: a low rate for one second shows it.** That rule began 62 bypasses in the first 40 s, and 1,390 by the end, with a dashboard p99 of 40 s. They rose when the weakest shards
+reached 300 parts, from which a leader spaces its batches. Such a leader now reports its peak, and the threshold is an eighth of another shard's peak in place of a quarter.
+
 ## What the simulator and the tests found
 
 - An attempt that the node had abandoned could reserve again after a `DROP PARTITION`, and return the dropped rows. It now ends with its ticket.

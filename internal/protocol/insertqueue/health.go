@@ -53,7 +53,7 @@ const (
 	slowFactor     = 6
 	// A suspect shard is slow if one connection to a usual shard saves connectionRateFactor times as many rows as all connections to it,
 	// or if another shard has lately saved peakRateFactor times as many. The present rate of that shard follows the slowest.
-	connectionRateFactor, peakRateFactor = 2, 4
+	connectionRateFactor, peakRateFactor = 2, 8
 	// A latency counts once for each latencyUnitBytes of its insert.
 	latencyUnitBytes = 4 << 20
 	// At most one in slowShardDivisor shards, and at least one, is bypassed for being slow.

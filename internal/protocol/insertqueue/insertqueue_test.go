@@ -114,19 +114,31 @@ func TestWeakestShardOfSaturatedClusterIsNotSlow(t *testing.T) {
 		}
 		return []Answer{{Code: errcode.TableIsReadOnly, IsTransient: true}, {Rates: throughput.GetRates(10*time.Second + idleTime)}}
 	}
-	busy := 15 * time.Millisecond
+	busy := 3 * time.Millisecond
 	for name, test := range map[string]struct {
 		answers, otherAnswers []Answer
 		expected              bool
 	}{
 		"half the rate of the other":      {probe(2*busy, 0), probe(busy, 0), false},
-		"a fifth of the other's peak":     {probe(5*busy, 0), probe(busy, 5*time.Second), true},
-		"a fifth of an expired peak":      {probe(5*busy, 0), probe(busy, 2*peakDuration), false},
+		"a fifth of the other's peak":     {probe(5*busy, 0), probe(busy, 5*time.Second), false},
+		"a ninth of the other's peak":     {probe(9*busy, 0), probe(busy, 5*time.Second), true},
+		"a ninth of an expired peak":      {probe(9*busy, 0), probe(busy, 2*peakDuration), false},
 		"a fifth of one usual connection": {probe(250*time.Millisecond, 0), nil, true},
 		"stalled":                         {probe(busy, time.Second), probe(busy, time.Second), true},
 	} {
 		if actual := IsSlow(test.answers, test.otherAnswers, latencies.GetMinThroughput(now, 2)); actual != test.expected {
 			t.Errorf("%s: IsSlow = %v", name, actual)
+		}
+	}
+}
+
+func TestThrottlingLeaderReportsItsPeak(t *testing.T) {
+	var throughput Throughput
+	throughput.Add(time.Second, 1000)
+	const now = 10 * time.Second
+	for throttleEnd, expected := range map[time.Duration]uint64{0: 0, now - throttleMemory: 0, now - time.Second: 1000, now + time.Second: 1000} {
+		if actual := throughput.Report(now, throttleEnd).RowsPerSecond; actual != expected {
+			t.Errorf("throttled until %v: %d rows/s, expected %d", throttleEnd, actual, expected)
 		}
 	}
 }

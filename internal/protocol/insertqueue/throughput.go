@@ -6,6 +6,8 @@ const (
 	bucketCount, bucketDuration = 8, 125 * time.Millisecond
 	// A peak counts for one to two peakDuration.
 	peakDuration = 20 * time.Second
+	// throttleMemory is how long a leader counts as throttling after its last delay.
+	throttleMemory = 5 * time.Second
 )
 
 // Rates has the rows of the last second, and of the best recent second.
@@ -40,6 +42,16 @@ func (t *Throughput) Add(now time.Duration, rowCount uint64) {
 	selectBucket(t.rowCounts[:], int64(now/bucketDuration)).value += rowCount
 	peak := selectBucket(t.peaks[:], int64(now/peakDuration))
 	peak.value = max(peak.value, t.GetRates(now).RowsPerSecond)
+}
+
+// Report returns the rates of a leader that has delayed inserts for its merges until throttleEnd, which is 0 if it has not.
+// Such a leader pauses on purpose, and deliveries would only add parts. So it is judged by its peak.
+func (t *Throughput) Report(now, throttleEnd time.Duration) Rates {
+	rates := t.GetRates(now)
+	if throttleEnd > 0 && now < throttleEnd+throttleMemory {
+		rates.RowsPerSecond = rates.PeakRowsPerSecond
+	}
+	return rates
 }
 
 // GetRates takes the clock of Add.

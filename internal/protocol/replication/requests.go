@@ -167,7 +167,8 @@ func (g *Group) Submit(id uint64, request *Request) {
 		if request.HasStagingFailed {
 			g.pauseWindowClock(refusalPause)
 		}
-		g.reply(id, Reply{Rates: g.leadership.throughput.GetRates(g.clock.Elapsed)})
+		l := g.leadership
+		g.reply(id, Reply{Rates: l.throughput.Report(g.clock.Elapsed, l.tickets.GetThrottleEnd())})
 	}
 }
 

@@ -89,6 +89,11 @@ func (l PartLimit) getBackfillInterval(partition string) time.Duration {
 	return time.Duration(float64(maxThrottleInterval) * min(excess*excess, 1))
 }
 
+// GetThrottleEnd returns the Shard.Elapsed until which inserts wait for the merges, or 0 if none has.
+func (t *Tickets) GetThrottleEnd() time.Duration {
+	return max(t.throttledUntil, t.backfillThrottledUntil)
+}
+
 // admitParts returns how long the writer of request has to wait before it builds its parts.
 func (t *Tickets) admitParts(shard Shard, request *Request) (delay time.Duration, refusal *Refusal) {
 	var longestInterval time.Duration
