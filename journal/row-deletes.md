@@ -45,6 +45,20 @@ of a projection. An expiry is therefore a delete whose condition is the TTL at a
 
 A projection's cached states are keyed by the parts that they cover. The key now includes their deleted rows, so only the partitions with a match are computed again.
 
+## Measurements
+
+`go run ./bench delete --rows 30000000 --repeats 1` erases a user with one row in each of 7 parts, so every part is rewritten. The three replicas shared three
+cores of a busy machine, with the data on tmpfs, so only the CPU times compare well.
+
+| | Lodestone | ClickHouse, one copy |
+| --- | ---: | ---: |
+| Until the rows are hidden, s | 0.03 | 0.46 |
+| Until they have left the disks, s | 16.6 | 11.6 |
+| CPU-seconds for one copy | 6.3 | 32.2 |
+| A scan before, while the rows are only hidden, and afterwards, ms | 100, 249, 107 | 897, 1,151, 1,100 |
+
+Each of 50 deletes added 640 bytes to the log of the catalog, which is never compacted: 230 KB a year for a nightly one.
+
 ## What was wrong at first
 
 The rule was in the simulator, with drops, forks and wipes, before it had I/O.
