@@ -76,4 +76,10 @@ The first three rows have starts that divide a minute. In the drill's seed each 
   hash table now skips the repeats of a key of two words, and has its own loops for such keys. Its share of `BenchmarkBuild` fell from 44% to 30%.
 - The first drill on an idle machine took twice as long with the rollup, 17 s against 8 s. The states of the seed, which has 11 million groups, were still being built in the drain.
 
+## Many queries in a drain
+
+With 250 campaign queries a second on three nodes of two cores, one reference drill took 47 s in place of 16, at 18 ms of CPU for each query, and another did not end. Queries outweigh merges
+in the scheduler, so they starved the build, and each uncovered part made them dearer. Now the reads count the uncovered files that they meet. At 2,000 a round starts at once, in the class of queries.
+On three busy cores with 120 queries a second, the old drain failed after a minute with a p99 of 12 s, and the new one ended in 26 s with 0.65 s. That is one pair of runs.
+
 Reading this code showed a wrong answer. The snapshot of a view's recent inserts omits partitions, and kept the cache of bounds that is indexed by all of them.

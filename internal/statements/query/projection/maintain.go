@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -18,6 +19,9 @@ import (
 const (
 	// roundInterval is the pause between rounds of builds, in which inserts accumulate for the next span.
 	roundInterval = time.Second
+	// Once queries have met demandFileCount uncovered files, which costs about as much as a span, the next round starts at once and
+	// in their class. Behind them, it would fall further back the more they cost.
+	demandFileCount = 2000
 	// maximumRoundDuration ends a round, so that its snapshot does not retain merged parts, and new rows do not wait for old ones.
 	maximumRoundDuration = 5 * time.Second
 	// A partition with fewer uncovered rows and files than these gets no span until it has been unchanged for idleDuration.
@@ -43,8 +47,15 @@ type schedule struct {
 
 // Run keeps the caches current until ctx ends.
 func (s *Store) Run(ctx context.Context) {
-	for isPending := true; isPending || wait.Sleep(ctx, roundInterval); {
-		isPending, _ = s.runRound(ctx, func(*plan.Projection) bool { return true }, false)
+	for ctx.Err() == nil {
+		if isPending, _ := s.runRound(ctx, func(*plan.Projection) bool { return true }, false); isPending {
+			continue
+		}
+		select {
+		case <-time.After(roundInterval):
+		case <-s.demand:
+		case <-ctx.Done():
+		}
 	}
 }
 
@@ -66,6 +77,9 @@ func (s *Store) runRound(ctx context.Context, isSelected func(*plan.Projection) 
 		defer func() { <-s.buildSlot }()
 	case <-ctx.Done():
 		return false, ctx.Err()
+	}
+	if s.class = scheduler.Merge; s.uncoveredFileCount.Swap(0) >= demandFileCount {
+		s.class = scheduler.LongQuery
 	}
 	caches, err := s.updateCaches()
 	for _, c := range caches {

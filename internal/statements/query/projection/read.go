@@ -145,7 +145,23 @@ func (s *Store) OpenRead(projectionID string, snapshot *part.Snapshot) *Read {
 			read.States.Partitions = append(read.States.Partitions, d.states)
 		}
 	}
+	s.recordDemand(read.Uncovered)
 	return read
+}
+
+func (s *Store) recordDemand(uncovered *part.Snapshot) {
+	fileCount := int64(0)
+	for _, partition := range uncovered.Partitions {
+		fileCount += int64(len(partition.Files))
+	}
+	// One read of a table whose states are still being built is no demand.
+	fileCount = min(fileCount, demandFileCount/8)
+	if total := s.uncoveredFileCount.Add(fileCount); total >= demandFileCount && total-fileCount < demandFileCount {
+		select {
+		case s.demand <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // newStateSnapshot returns a snapshot without partitions, for files of spans.

@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lodestone.example/lodestone.git/internal/foundation/durable"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -46,6 +47,10 @@ type Store struct {
 	config Config
 	// buildSlot is held while the caches or their chains are changed.
 	buildSlot chan struct{}
+	class     scheduler.Class // Of the present round. buildSlot guards it.
+	// uncoveredFileCount is the sum over the reads since the start of the last round. demand gets an element when it reaches demandFileCount.
+	uncoveredFileCount atomic.Int64
+	demand             chan struct{}
 
 	mutex  sync.Mutex        // Guards caches, their chains and failures, and the reference counts of spans.
 	caches map[string]*cache // By plan.Projection.ID.
@@ -64,7 +69,7 @@ type cache struct {
 
 // NewStore returns a store that is empty until Run or Materialize has loaded its files.
 func NewStore(config Config) *Store {
-	return &Store{config: config, buildSlot: make(chan struct{}, 1), caches: map[string]*cache{}}
+	return &Store{config: config, buildSlot: make(chan struct{}, 1), demand: make(chan struct{}, 1), caches: map[string]*cache{}}
 }
 
 // updateCaches loads a cache for each projection of the catalog, deletes all others, and returns the former. It needs buildSlot.

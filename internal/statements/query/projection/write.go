@@ -43,7 +43,7 @@ type spanWriter struct {
 func (s *Store) writeSpan(ctx context.Context, c *cache, name fileName, input *part.Snapshot) (*span, error) {
 	name.buildID = max(rand.Uint64(), 1)
 	w := &spanWriter{Store: s, cache: c, name: name, hasStates: input.Table == c.projection.StateTable}
-	w.worker = scheduler.Default.NewTask(scheduler.Merge, time.Now()).NewWorker()
+	w.worker = scheduler.Default.NewTask(s.class, time.Now()).NewWorker()
 	defer w.worker.Release()
 	w.resetGroups()
 	err := operator.CatchPanic(func() error {
