@@ -51,3 +51,12 @@ reached 300 parts, from which a leader spaces its batches. Such a leader now rep
 - A conflict of a token is found after the acknowledgement. Of two queued inserts with one token, the later can be delivered first.
 - A read with `read_scope = 'replica'`, and a `FREEZE` of one node, need up to 16 other shards. A shard cannot know that it was bypassed. They first did not ask,
   and an independent check found acknowledged rows absent from both.
+
+## Measurements
+
+| What | Method | Result |
+| --- | --- | --- |
+| The rate of in-order loaders while one of 40 shards is dead, frozen, or paused for 240 ms of every 250 | The drill on 120 machines, 15 s each, one run, with the first rule for slowness | 97%, 97% and 92% of the healthy rate |
+| The same pause without a queue | 10 shards on one machine, whose disk limited the rate | 35% |
+| The first fresh read after a shard was down for 10 minutes | Two shards at 50,000 rows/s each, so that one delivers all 30 million rows. Six nodes on four busy cores. | 21.6 s after its nodes were ready. With one delivery at a time, the replicas were current after 43 s. |
+| The parts of an hour of live load | 72,000 parts of one row, in two shards | The latency of an insert did not grow with the queue. The first fresh read took 3 s. |
