@@ -140,6 +140,8 @@ func TestClusterFileWithoutShardIsReported(t *testing.T) {
 	old.Nodes = old.Nodes[:3]
 	_, err = old.Save()
 	outdated := f.Nodes[0]
+	f.Nodes[1].MustExecuteWithRetries(t, client.Request{Query: "INSERT INTO " + table + " SETTINGS insert_shard_id = 1 VALUES ('2027-03-01', 1000)"})
+	outdated.MustExecuteWithRetries(t, client.Request{Query: "ALTER TABLE " + table + " FREEZE WITH NAME 'local'"})
 	outdated.Command[slices.Index(outdated.Command, f.ConfigPath)] = oldPath
 	require.NoError(t, errors.Join(err, outdated.Restart(t.Context())))
 	for _, node := range f.Nodes[:2] {
@@ -152,11 +154,9 @@ func TestClusterFileWithoutShardIsReported(t *testing.T) {
 		})
 	}
 	// The load of a dropped partition queries every shard, even without ON CLUSTER.
-	f.Nodes[1].MustExecuteWithRetries(t, client.Request{Query: "INSERT INTO " + table + " SETTINGS insert_shard_id = 1 VALUES ('2027-03-01', 1000)"})
-	outdated.MustExecuteWithRetries(t, client.Request{Query: "ALTER TABLE " + table + " FREEZE WITH NAME 'local'"})
 	f.Nodes[1].MustExecuteWithRetries(t, client.Request{Query: "ALTER TABLE " + table + " DROP PARTITION " + evenPartition})
 	for _, query := range []string{
-		"ALTER TABLE " + table + " ATTACH BACKUP 'local'",
+		"ALTER TABLE " + table + " ATTACH BACKUP 'local'", "ALTER TABLE " + table + " FREEZE WITH NAME 'second'",
 		"ALTER TABLE " + table + " ON CLUSTER main FREEZE WITH NAME 'nightly'", "ALTER TABLE " + table + " ON CLUSTER main UNFREEZE WITH NAME 'nightly'",
 		"SYSTEM RESTART REPLICA ON CLUSTER main " + table,
 	} {

@@ -12,7 +12,7 @@ import (
 
 // waitForQueue returns once the inserts that were queued before the call are in their homes.
 func (e *Engine) waitForQueue(ctx context.Context, table *schema.Table, options replica.DrainOptions) error {
-	if err := e.checkShardCount(table); err != nil && !options.IsOwnShardOnly {
+	if err := e.checkShardCount(table); err != nil && table.HasInsertQueue() && !options.SkipsUnavailable {
 		return err
 	}
 	return e.config.Host.DrainQueues(ctx, table, options)
