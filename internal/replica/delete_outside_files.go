@@ -27,7 +27,7 @@ type outsideFiles struct {
 	versions map[string]uint64
 }
 
-// listOutsideFiles omits the files that are no readable parts. After another error, it takes a file to precede every delete.
+// listOutsideFiles takes a file that it cannot read to precede every delete. A damaged one still has values, but keeps no condition.
 func (g *group) listOutsideFiles() (files []outsideFile, err error) {
 	cache := &g.deletes.outsideFiles
 	cache.mutex.Lock()
@@ -45,8 +45,8 @@ func (g *group) listOutsideFiles() (files []outsideFile, err error) {
 		if readError == nil {
 			versions[file.Path] = version
 		}
-		if !errors.Is(readError, fs.ErrNotExist) && !part.IsDamagedContent(readError) {
-			files = append(files, outsideFile{path: file.Path, appliedVersion: version, canReturn: file.CanReturn})
+		if !errors.Is(readError, fs.ErrNotExist) {
+			files = append(files, outsideFile{path: file.Path, appliedVersion: version, canReturn: file.CanReturn && !part.IsDamagedContent(readError)})
 		}
 	}
 	cache.versions = versions

@@ -189,3 +189,17 @@ func TestBackupUndoesDeleteOnlyAfterDrop(t *testing.T) {
 	f.run("ALTER TABLE events FREEZE WITH NAME 'after'", "TRUNCATE TABLE events", undo, undo, "ALTER TABLE events ATTACH BACKUP 'after' SETTINGS allow_non_empty_tables = 1")
 	f.expectUsers("[1,2,3]")
 }
+
+func TestDamagedFileIsListedAsOlder(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	f.save("a", 1, 2)
+	directory := filepath.Join(f.node.DataDirectory, "tables", f.run("SELECT uuid FROM system.tables WHERE name = 'events' AND database = 'default'"), "detached")
+	require.NoError(t, os.MkdirAll(directory, 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "broken_1_9_9_0.2_1_1.part"), []byte(formatEmail(1)), 0o600))
+	f.erase(1, 2)
+	f.expectResult("SELECT is_done, older_files, oldest_file LIKE '%/detached/broken_%' FROM system.mutations", "1 1 1")
+	if paths := f.findTraces(formatEmail(1)); len(paths) != 1 {
+		t.Errorf("the files %v have the address, expected only the damaged one", paths)
+	}
+}
