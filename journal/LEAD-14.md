@@ -16,3 +16,6 @@ fetches new rows too, and the ratio counts them. No catch-up after a restore fet
 
 **Left open.** A replica requests a part 0.5 to 1 s after its entry. If the insert's own transfer is slower than that, both deliver it, which is the likely cause of the last column.
 That costs one more copy of a new part. Waiting for the first transfer would let a frozen sender delay the repair. [An old disk](OTHER-09.md) is the other case.
+
+**On 120 machines.** One drill had a ratio of 1.33 over only 32 MB: one shard fetched 7 MB more than it had lacked, and another 4 MB without having lacked any. Two later ones, in which a replica of each shard lagged, had 1.07 and 1.00.
+At 1.07 the excess was 135 MB in one shard, which took 29 s to get in sync during the drain. That fits the explanation above, but those files were not logged.

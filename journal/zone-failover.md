@@ -36,14 +36,44 @@ Each cell has the p99 of an insert and the longest time without an acknowledgeme
 | Three cores with the client, ext4, before | 1.5, 0.5 | 7.7, 2.1 | 3.7, 1.5 | 11.6, 4.6 | 324 |
 | The same, all changes | 1.4, 1.2 | 4.0, 0.9 | 2.5, 0.7 | 11.4, 7.2 | 762 |
 
+## The return from a freeze
+
+Those changes did not help on three cores and ext4, where the steady load takes over 80% of the CPU time. Logging each call to etcd showed more causes.
+
+| Cause | Change |
+| --- | --- |
+| Each group read all its keys every 4 s, in up to five calls, and its appends waited. At 0.5 to 1 s for a call, a group did little else. Those reads were half of all calls. | An append ends such a read after 50 ms. While etcd is slow, groups omit up to 7 of 8 at random. A longer interval would make all read at once when the latency falls. |
+| A member that had just resumed answered probes while it was 2,500 entries behind. | A probe passes over a member that lacks a revision which the node has seen. |
+| All groups updated the record of the returning replica, each in its own call: 564 transactions in the first second, of which nearly all timed out. | They are batched like appends: 133 calls. |
+
+The longest stall of a shard after the return, in seconds, on an otherwise idle machine, alternating. The second row has the first two changes, but not the third.
+
+| | Three cores | Two cores |
+| --- | --- | --- |
+| 67d36b3c | 0.5, 0.8, 1.9, 2.5, 3.7, 8.1 | 1.4, 4.5, 8.6 |
+| After | 0.3, 0.4, 0.7, 0.7, 1.1, 1.6 | 1.5, 6.5, 7.0 |
+
+On three cores, the failed attempts of a run fell from up to 1,114 to at most 3.
+
+## The loss of a zone with one table
+
+The drill's stall counted acknowledgements from any shard. Probes of each shard showed 2.25 s in a freeze on one machine, and 2.6 and 2.8 s in a kill on 120.
+
+| Cause | Change |
+| --- | --- |
+| A campaign's first read can go to a frozen member, with a timeout of 1.3 s, or 1.6 s with 40 shards. | The loss of a replica makes the next call probe first, with an extra budget. Six later runs stalled for 0.8 to 1.1 s. |
+| gRPC waits for a new connection to a killed member until that timeout. Both slow campaigns took 2.0 to 2.1 s. | A closed connection causes a probe. Not measured on separate machines. |
+
+The goal of 0.5 s needs shorter timeouts: a frozen replica is noticed after 0.4 s, and etcd elects a leader after 0.5 to 1 s.
+
 ## Still open
 
-On three cores and ext4, the steady load already takes over 80% of the CPU time. The return from a freeze then saturates it for about 10 s, and the changes do not help: runs of earlier stages stalled for 0.7 to 16 s.
-etcd's leader gets the same share as each of 16 other processes, and its commits take 0.5 to 1.8 s. Leaders refuse inserts after 2 s, and the retries add load. The profile is flat, with staging and fetching at 8% each.
-One likely part is not addressed: a member that has just resumed answers probes while it is far behind, so nodes keep or choose it. Separate machines were not measured.
+If the cores are saturated before the return, as with two cores or beside other work, inserts can still stall for 7 s. The return of the coordinators alone, or of the nodes alone, starts that. etcd's commits then take
+1 to 3 s, leaders refuse inserts after 2 s, and waiting inserts add load: each asks the other replicas who leads. The profile is flat.
 
 ## Wrong guesses
 
 - Ending all calls to a member that had sent nothing since a timeout. When the whole ensemble was slow, that moved 52 calls around all five members. The member must now miss a probe too.
 - The fsyncs of etcd behind those of the nodes. With the coordinators on tmpfs, the p99 of the return was still 9.8 s.
 - A candidate that waited for the leader by ending its campaign. The other follower then campaigned, and its read was fast.
+- The burst of fetches. With a pause after each one, of 20 times the node's wait for CPU time, two runs on a busy machine stalled for 1.4 and 7.5 s, against 1.3 and 5.2 s without it.
