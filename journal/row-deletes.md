@@ -70,6 +70,7 @@ The rule was in the simulator, with drops, forks and wipes, before it had I/O.
 | An erased condition is rare enough to ask the other replicas each time | In the history check, an old disk with 50 files returned after 40 deletes. Its salvage made 4,000 calls in each pass, and never ended before the next delete. | The answer is kept. |
 | A queued insert needs only the deletes at its delivery | Its retry can reach the home first, after the delete, and is then a later insert. | `DELETE` first waits for the queues. |
 | The TTL needs no rule of its own for the combining engines | `TTL last_seen` over a `max` column removed the older shares of a live total. | Refused, as for `DELETE`. |
+| A catalog that has the last finished delete has the unfinished ones too | Seed 880715: the log was ahead of the node's catalog, so an old file was read without the newest delete. | The unfinished ones always come from the log. |
 | A rewritten part has no trace of the deleted rows | The dictionary of a `LowCardinality` column kept their strings. | The encoder writes only the entries in use. |
 
 Of five rules that were removed in turn, the random schedules found four within 500 seeds. They do not reach the hold of a last copy that precedes an

@@ -10,7 +10,7 @@ var deleteMutations = []mutation{
 	{rule: "delete-outdates-tickets", edits: []edit{{"protocol/reservation/commit.go", "return o.ChangesRows(partition)", "return o.AffectsRows(partition)"}}},
 	{rule: "delete-makes-equal-insert-ambiguous", edits: []edit{{"protocol/manifest/change.go", "m.DeletedAt = index", "_ = index"}}},
 	{rule: "inventory-prefers-applied-delete", edits: []edit{{"protocol/inventory/file.go", "cmp.Compare(b.DeleteVersion, a.DeleteVersion)", "cmp.Compare(a.DeleteVersion, b.DeleteVersion)"}}},
-	{rule: "old-file-gets-finished-deletes", edits: []edit{{"protocol/deletion/deletion.go", "candidates = catalog.Deletes", ""}}},
+	{rule: "old-file-gets-finished-deletes", edits: []edit{{"protocol/deletion/deletion.go", "catalog.Deletes[:finishedCount], logged.Pending", "logged.Pending"}}},
 }
 
 func TestMutationsAreDetectedByDeleteSchedules(t *testing.T) {

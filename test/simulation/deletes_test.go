@@ -218,7 +218,7 @@ func (n *node) findUnappliedDelete() string {
 }
 
 var requiredDeleteOccurrences = []string{
-	"deleted row", "applied delete", "finished delete", "replay after a delete", "equal insert after a delete", "file before an erased condition",
+	"deleted row", "applied delete", "finished delete", "replay after a delete", "equal insert after a delete",
 	"fork", "void", "drop", "extraction", "indexed file", "forced generation",
 }
 

@@ -28,14 +28,18 @@ var (
 func ListUnapplied(logged schema.Deletes, catalog *manifest.Table, appliedVersion uint64) ([]schema.Delete, error) {
 	candidates := logged.Pending
 	if appliedVersion < logged.FinishedVersion {
-		if catalog == nil || !slices.ContainsFunc(catalog.Deletes, func(d schema.Delete) bool { return d.Version == logged.FinishedVersion }) {
+		finishedCount := 0
+		if catalog != nil {
+			finishedCount = 1 + slices.IndexFunc(catalog.Deletes, func(d schema.Delete) bool { return d.Version == logged.FinishedVersion })
+		}
+		if finishedCount == 0 {
 			return nil, ErrCatalogBehind
 		}
-		candidates = catalog.Deletes
+		candidates = slices.Concat(catalog.Deletes[:finishedCount], logged.Pending) // The log can be ahead of catalog.
 	}
 	var unapplied []schema.Delete
 	for _, d := range candidates {
-		if appliedVersion < d.Version && d.Version <= logged.GetLastVersion() {
+		if appliedVersion < d.Version {
 			unapplied = AppendDelete(unapplied, d)
 		}
 	}

@@ -20,8 +20,10 @@ func TestListUnapplied(t *testing.T) {
 	all := []schema.Delete{{Version: 2}, {Version: 4}, {Version: 6}, {Version: 8}}
 	logged := schema.Deletes{FinishedVersion: 4, Pending: all[2:3]}
 	for appliedVersion, expected := range map[uint64][]uint64{1: {2, 4, 6}, 2: {4, 6}, 4: {6}, 6: nil} {
-		if actual, err := ListUnapplied(logged, &manifest.Table{Deletes: all}, appliedVersion); err != nil || !slices.Equal(listVersions(actual), expected) {
-			t.Errorf("a file at version %d lacks %v with error %v, expected %v", appliedVersion, listVersions(actual), err, expected)
+		for _, known := range [][]schema.Delete{all, all[:2]} { // The catalog is ahead of the log, or behind it.
+			if actual, err := ListUnapplied(logged, &manifest.Table{Deletes: known}, appliedVersion); err != nil || !slices.Equal(listVersions(actual), expected) {
+				t.Errorf("with %d deletes in the catalog, a file at version %d lacks %v with error %v, expected %v", len(known), appliedVersion, listVersions(actual), err, expected)
+			}
 		}
 		if _, err := ListUnapplied(logged, &manifest.Table{Deletes: all[:1]}, appliedVersion); errors.Is(err, ErrCatalogBehind) != (appliedVersion < 4) {
 			t.Errorf("with an old catalog, a file at version %d has the error %v", appliedVersion, err)
