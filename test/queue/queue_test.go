@@ -34,6 +34,9 @@ func TestRetriesCountOnceAndConflictsAreKept(t *testing.T) {
 	if rowCount := f.query(selectQueuedRows); rowCount != "6" && rowCount != "8" { // The retry can have met a busy shard, and taken the other.
 		t.Fatalf("%s rows are queued, expected 6 or 8", rowCount)
 	}
+	if _, err := f.node.Execute(t, buildInsert("events", "reused", 3)); err != nil && !client.IsRetryable(err) {
+		t.Fatalf("the retry of the insert that the home has gets the permanent error %v", err)
+	}
 	f.waitForStatus("INSERT QUEUE ROWS SIZE default.events")
 	if result := f.node.MustExecuteWithRetries(t, client.Request{Query: "SELECT count() FROM events SETTINGS skip_unavailable_shards = 1"}); !result.Stale || result.Text() != "0" {
 		t.Fatalf("a read without the home has %q rows and stale %t, expected 0 and true", result.Text(), result.Stale)

@@ -23,7 +23,7 @@ import (
 const maxQueueShardCount = 16
 
 // ListQueueShards returns the shards that can queue blockID for home, in the order of preference. The attempts of one token normally
-// meet in the first, which then answers a duplicate or a conflict at once. No rule depends on that.
+// meet in the first, which then answers a duplicate at once. No rule depends on that.
 func ListQueueShards(blockID schema.BlockID, home, shardCount int) []int {
 	shards := make([]int, min(shardCount-1, maxQueueShardCount))
 	for index := range shards {

@@ -14,6 +14,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
 )
 
@@ -98,6 +99,10 @@ func (i *Insert) writeOrQueue(ctx context.Context, target insertid.Request) outc
 			monitor.recordQueued(home)
 			queuedInserts.Inc()
 			i.result.IsQueued = true
+		}
+		if errors.Is(result.err, shard.ErrTokenConflict) { // The queued insert can be the one that the home rejects.
+			return outcome{err: errcode.New(errcode.TooFewLiveReplicas, "the insert queue has the token with other values, and only shard %d, which is down or slow, "+
+				"knows which values are right; retry the insert", home)}
 		}
 		if result.bypassedShard == 0 && !identity.MayChangeShard(result.err) {
 			return result
