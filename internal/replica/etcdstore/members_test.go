@@ -103,7 +103,7 @@ func TestCallDoesNotWaitForKilledMember(t *testing.T) {
 	t.Parallel()
 	store, member, result := startLostTransaction(t)
 	member.server.Stop()
-	<-result
+	require.NoError(t, <-result) // The closed connection ends the call, so the store has not canceled it.
 	store.WaitForDisconnection(t.Context())
 	require.NoError(t, store.ReadGroup(t.Context()))
 }
