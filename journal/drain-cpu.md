@@ -90,3 +90,14 @@ A rise from 22 to 31 ms in 76083bc to 35 to 49 ms in 71c930cf had been reported.
 | 10 s, 30,000 parts | | 33, 32 | 18, 44 |
 
 Such a run has 50 or 100 inserts, so its p99 is about its slowest one.
+
+## Other ways in
+
+`bench insert-cost`, in CPU milliseconds for each insert in all six processes, from one run of each build on 4 busy CPUs. The aim was half of 76083bc, and each case misses it.
+
+| Case | 76083bc | 6d9552b5 | Profile of the nodes |
+| --- | ---: | ---: | --- |
+| 100 rows | 3.63 | 2.27 | Not taken |
+| 10,000 rows of gzip JSON without a token | 46.4 | 43.6 | Inflating 38%, parsing 18%, merges 14%, staging 13%, builds 7%. Even free inflating would miss the aim. |
+| The same, deduplicated by content | 47.7 | 46.6 | Not taken |
+| 1,000 rows into one of 200 tables | 6.07 | 6.45 | Flat. The largest item is Zstandard for strings, at 7%. etcd has a fifth of the total. |

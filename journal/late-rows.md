@@ -95,8 +95,16 @@ of statements, rollups and deletes passed once with every small part inline.
 | Dropped: one worker for tiny merges, to leave a core to the network | 17.6, 18.3 and 17.6 s against 17.2, 17.5 and 15.9. More parts wait, which costs CPU time. |
 | Dropped: a scattered insert waits for no batch of fewer than three | 18.0, 17.8 and 17.0 s against 17.6, 18.3 and 17.6 |
 
-The times are for 10 million rows with `--zipf-loaders --parts 80 --lag-rows 100000`, on the quiet machine of the result above, in alternating runs. The same rows in one partition took
-5.2, 5.3 and 5.7 s. **Late rows now take 3.3 times as long with Zipf loaders,** at 8.5 CPU-seconds per million rows against 1.9.
+The times are for 10 million rows with `--zipf-loaders --parts 80 --lag-rows 100000`, on the quiet machine of the result above, in alternating runs. So are these, with every row verified:
+
+| Time to current, s | 10 million rows, `--zipf-loaders` | With late rows | 20 million rows, equal loaders | With late rows |
+| --- | --- | --- | --- | --- |
+| 67d36b3c | 6.3, 5.0, 5.2 | 22.8, 19.7, 24.9 | 4.8, 4.6, 4.9 | 30.3, 30.1, 28.6 |
+| f74ee7a7 | 5.0, 4.9, 4.8 | 16.8, 16.2, 16.2 | 4.8, 5.4, 5.0 | 19.5, 20.4, 20.9 |
+
+**Late rows now take 3.3 times as long with Zipf loaders, and 4.1 times without,** down from 4.4 and 6.3. The peak memory of a node is unchanged, and the dashboards' p99
+is not better: 432 to 517 ms with Zipf loaders, against 323 to 507. The clock includes the restore, which favors a small backlog. With 30 million rows and
+Zipf loaders, one run before the last kept change took 55.6 s on a disturbed machine, against 14.4 s in one partition on another.
 
 I expected the last loader's latency to limit the drain. It does not: an insert takes 18 ms on an idle shard, and the nodes use five of their six cores to the end.
 What remains is about 50 µs for each part on each replica. No function has more than 7% of it, and most is cache misses on parts that arrived seconds earlier.
