@@ -34,7 +34,7 @@ func TestIncompleteFrameCountsAsHeartbeat(t *testing.T) {
 	const forwardedBytes = 4 << 10
 	network := peertest.Start(t, 1)
 	nodes := network.Topology.InitialShards[0]
-	h := &Host{config: Config{Topology: network.Topology}, node: nodes[0]}
+	h := &Host{config: Config{Topology: network.Topology}, node: nodes[0], registry: &etcdstore.Store{}}
 	h.groups.Store(&map[string]*group{})
 	h.links.initialize(0, 1)
 	linkMethod.Handle(network.Servers["s1r1"], h.handleLink)
