@@ -27,16 +27,22 @@ func createStoppedShard(t *testing.T, etcd **clientv3.Client) (*shardtest.Shard,
 	return s, shardtest.WrapDisk(s.Replicas[1].Disk.CrashClone(vfs.CrashCloneCfg{}))
 }
 
-// saveWithoutThirdReplica needs the third replica for the start, and then returns it to its earlier disk.
+// saveWithoutThirdReplica needs the third replica for the start, and stops it before batch 1.
 func saveWithoutThirdReplica(s *shardtest.Shard) {
-	laggingDisk := shardtest.WrapDisk(s.Replicas[2].Disk.CrashClone(vfs.CrashCloneCfg{}))
 	s.Start(0, 1, 2)
 	s.Verify(shardtest.ListShares(0))
 	s.Stop(2)
-	s.Replicas[2].Disk = laggingDisk
 	s.Insert(1)
 	s.Verify(shardtest.ListShares(0, 1))
 	s.Stop(0, 1)
+}
+
+// saveAndRollBackThirdDisk also removes the new epoch from the third disk. The caller must roll back etcd too,
+// because the replica's record there can show that the disk is old.
+func saveAndRollBackThirdDisk(s *shardtest.Shard) {
+	laggingDisk := shardtest.WrapDisk(s.Replicas[2].Disk.CrashClone(vfs.CrashCloneCfg{}))
+	saveWithoutThirdReplica(s)
+	s.Replicas[2].Disk = laggingDisk
 }
 
 // waitForReason waits until one of the replicas with the given indexes is read-only because of expectedText.
@@ -53,7 +59,7 @@ func waitForReason(s *shardtest.Shard, expectedText string, replicaIndexes ...in
 	})
 }
 
-// requireWaitForHolder starts the replicas without batch 1, and then the first, which has it.
+// requireWaitForHolder starts the last two replicas, which must wait, and then the first, which has batch 1.
 func requireWaitForHolder(s *shardtest.Shard, expectedReason string) {
 	defer s.Stop(0, 1, 2) // Before the cleanup of the last etcd.
 	s.Start(1, 2)
@@ -72,7 +78,7 @@ func createRolledBackShard(t *testing.T) (*shardtest.Shard, *shardtest.Disk) {
 	stopEtcd()
 	require.NoError(t, os.CopyFS(oldDirectory, os.DirFS(dataDirectory)))
 	etcd, stopEtcd = shardtest.StartEtcdIn(t, dataDirectory)
-	saveWithoutThirdReplica(s)
+	saveAndRollBackThirdDisk(s)
 	stopEtcd()
 	etcd, _ = shardtest.StartEtcdIn(t, oldDirectory)
 	return s, oldDisk
@@ -90,7 +96,7 @@ func TestOldDiskWaitsAfterHiddenRestoreOfExternalEtcd(t *testing.T) {
 	etcd := shardtest.StartEtcd(t)
 	s, oldDisk := createStoppedShard(t, &etcd)
 	snapshotPath := saveSnapshot(t, etcd)
-	saveWithoutThirdReplica(s)
+	saveAndRollBackThirdDisk(s)
 	status, err := etcd.Status(t.Context(), etcd.Endpoints()[0])
 	require.NoError(t, err)
 
