@@ -429,7 +429,7 @@ var mutations = []mutation{
 		"protocol/manifest/table.go", "visibility = Detached", "",
 	}}},
 	{"hold-detached-rows", "replay-of-detached-rows", "is held as retried", []edit{{"protocol/replay/classify.go", "case slices.ContainsFunc(absent, history.isDetached):", "case false:"}}},
-	{"hold-without-sibling", "staged-sibling-of-lost-part", "until r2 holds a file", []edit{{"protocol/replay/classify.go", "if !candidate.isWhole(history.Table) {", "if false {"}}},
+	{"hold-without-sibling", "staged-sibling-of-lost-part", "until r2 holds a file", []edit{{"protocol/replay/classify.go", "if !candidate.isWhole(history.Table) &&", "if false &&"}}},
 	{"dropped-sibling-is-found", "sibling-dropped-on-abandoned-branch", "has 0 copies", []edit{{
 		"protocol/manifest/partition_set.go", "return HashPartitionSet(ids) == expectedHash", "return false",
 	}}},

@@ -184,8 +184,18 @@ func ListReasons(candidate Candidate, history History, reason Reason) ReasonList
 
 // listDoubts returns every reason for which a replay of the absent shares of candidate needs an operator's approval.
 func listDoubts(candidate Candidate, history History) (reasons []Reason) {
-	for _, share := range history.listUnsettledShares(candidate) {
-		for _, reason := range history.listShareDoubts(share, candidate.Verdict) {
+	absent := history.listUnsettledShares(candidate)
+	loggedIndex := slices.IndexFunc(absent, func(share Share) bool { return share.File.Evidence == Logged })
+	for _, share := range absent {
+		doubts := history.listShareDoubts(share, candidate.Verdict)
+		if index := slices.Index(doubts, Unlogged); index >= 0 && loggedIndex >= 0 {
+			// The insert was not refused. But share can be of a retry, which has followed a drop of the logged attempt.
+			doubts[index] = Incomplete
+			if share.TableVersion = absent[loggedIndex].TableVersion; history.hasSurvivedDrop(share) {
+				doubts = append(doubts, Retried)
+			}
+		}
+		for _, reason := range doubts {
 			if !slices.Contains(reasons, reason) {
 				reasons = append(reasons, reason)
 			}
@@ -194,7 +204,7 @@ func listDoubts(candidate Candidate, history History) (reasons []Reason) {
 	if history.hasMoved(candidate) {
 		reasons = append(reasons, Moved)
 	}
-	if !candidate.isWhole(history.Table) {
+	if !candidate.isWhole(history.Table) && !slices.Contains(reasons, Incomplete) {
 		reasons = append(reasons, Incomplete)
 	}
 	return reasons
@@ -311,6 +321,9 @@ func (f *File) ChooseStoredReason(reason Reason, state *manifest.Manifest) Reaso
 	}
 	if f.Evidence != Logged && reason.IsHeld() { // Only the name keeps the evidence. Each review finds the other reasons again.
 		return Unlogged
+	}
+	if reason == Unlogged { // It applies to the staged file of another share.
+		return Incomplete
 	}
 	return reason
 }

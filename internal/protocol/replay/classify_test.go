@@ -28,6 +28,12 @@ func (c *classifyCase) addOperation(kind manifest.Operation, partition string) {
 
 func (c *classifyCase) removeShareB() { c.Shares = c.Shares[:1] }
 
+func (c *classifyCase) markStaged() {
+	for _, share := range c.Shares {
+		share.File.Evidence = OnlyStaged
+	}
+}
+
 func (c *classifyCase) saveShareB() {
 	c.Verdict = manifest.Verdict{Kind: manifest.PartialBlock, SavedPartitions: []string{"b"}}
 }
@@ -45,7 +51,8 @@ func TestClassifyInsert(t *testing.T) {
 		"sibling in the table":     {func(c *classifyCase) { c.removeShareB(); c.saveShareB() }, write, write},
 		"sibling dropped":          {func(c *classifyCase) { c.removeShareB(); c.addOperation(drop, "c"); c.addOperation(drop, "b") }, write, write},
 		"sibling lost":             {func(c *classifyCase) { c.removeShareB(); c.addOperation(drop, "c") }, Decision{Hold, Incomplete}, write},
-		"only staged":              {func(c *classifyCase) { c.Shares[0].File.Evidence = OnlyStaged }, Decision{Hold, Unlogged}, write},
+		"only staged":              {(*classifyCase).markStaged, Decision{Hold, Unlogged}, write},
+		"staged and logged shares": {func(c *classifyCase) { c.Shares[0].File.Evidence = OnlyStaged }, Decision{Hold, Incomplete}, write},
 		"staged rest of an insert": {func(c *classifyCase) { c.Shares[0].File.Evidence = OnlyStaged; c.saveShareB() }, write, write},
 		"staged retry after a drop": {func(c *classifyCase) {
 			c.Shares[0].File.Evidence, c.Table.Operations = OnlyStaged, []manifest.PartitionOperation{{Version: 2, Kind: drop, Partition: "a"}}
@@ -93,7 +100,7 @@ func TestClassifyInsert(t *testing.T) {
 
 // The operator who approves a replay for one reason must see the others that it overrides.
 func TestListReasons(t *testing.T) {
-	markStaged := func(c *classifyCase) { c.Shares[0].File.Evidence = OnlyStaged }
+	markStaged := (*classifyCase).markStaged
 	for expected, change := range map[ReasonList]func(c *classifyCase){
 		"unlogged":                    markStaged,
 		"incomplete":                  (*classifyCase).removeShareB,
@@ -111,6 +118,39 @@ func TestListReasons(t *testing.T) {
 		if isSelected := ReasonList("unlogged").Includes(actual); isSelected != (expected == "unlogged") {
 			t.Errorf("--reason unlogged selects %q: %t", actual, isSelected)
 		}
+	}
+}
+
+// An operator can discard an insert that is listed as unlogged, and with it a share that was acknowledged.
+func TestLoggedShareProvesThatInsertWasNotRefused(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(c *classifyCase)
+		expected ReasonList
+	}{
+		"same version":             {func(*classifyCase) {}, "incomplete"},
+		"staged share has expired": {func(c *classifyCase) { c.Verdict.ExpiredPartitions = []string{"a"} }, "incomplete"},
+		"retry after a drop of another partition": {func(c *classifyCase) {
+			c.addOperation(manifest.DropPartition, "c")
+			c.Shares[0].TableVersion, c.Shares[0].File.ScannedVersion = 3, 3
+		}, "incomplete"},
+		"retry after a drop of its partition": {func(c *classifyCase) {
+			c.addOperation(manifest.DropPartition, "a")
+			c.Shares[0].TableVersion, c.Shares[0].File.ScannedVersion = 3, 3
+		}, "incomplete,retried"},
+	} {
+		c := newClassifyCase()
+		c.Shares[0].File.Evidence, c.Shares[0].File.HoldReason, c.Shares[1].File.HoldReason = OnlyStaged, Unlogged, Incomplete
+		test.change(c)
+		if actual := ListReasons(c.Candidate, c.History, ClassifyInsert(c.Candidate, c.History).Reason); actual != test.expected {
+			t.Errorf("%s: reasons %q, expected %q", name, actual, test.expected)
+		}
+	}
+}
+
+// A review derives the evidence of all inserts of a file from its name.
+func TestLoggedFileIsNotStoredAsUnlogged(t *testing.T) {
+	if actual := (&File{Evidence: Logged}).ChooseStoredReason(Unlogged, manifest.New()); actual != Incomplete {
+		t.Errorf("reason %q, expected %q", actual, Incomplete)
 	}
 }
 

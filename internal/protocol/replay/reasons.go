@@ -43,7 +43,7 @@ const (
 
 var holdDescriptions = map[Reason]string{
 	Unlogged:   "it was only staged, so it can have been saved or refused",
-	Incomplete: "the rows of some of its partitions were not found with it, so a replay publishes only a part of it",
+	Incomplete: "some of its partitions have only a staged copy, or none; if they have none, a replay publishes only a part of it",
 	Detached:   "one of its partitions was detached; a replay needs ATTACH PARTITION first",
 	Retried:    "a later drop can have removed a retry of it",
 	Unmatched:  "it has no token and precedes the drop of a default such as now(), so the table can have its retry under another ID",
@@ -101,6 +101,17 @@ func (l ReasonList) Split() (reasons []Reason) {
 func (l ReasonList) Includes(other ReasonList) bool {
 	reasons := l.Split()
 	return !slices.ContainsFunc(other.Split(), func(reason Reason) bool { return !slices.Contains(reasons, reason) })
+}
+
+// MergeLoggedCopy returns the reasons of a staged copy of an insert, given those of a copy that was logged.
+func (l ReasonList) MergeLoggedCopy(logged ReasonList) ReasonList {
+	reasons := logged.Split()
+	for _, reason := range l.Split() {
+		if reason != Unlogged && !slices.Contains(reasons, reason) {
+			reasons = append(reasons, reason)
+		}
+	}
+	return MakeReasonList(reasons...)
 }
 
 // ListHoldReasons returns the reasons for which an insert can be held, sorted.

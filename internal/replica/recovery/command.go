@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 )
 
@@ -140,6 +141,9 @@ func (c Command) mergeAnswers(answers []replicaAnswer) (_ []HeldInsert, err erro
 		if !isKnown {
 			merged = insert
 			merged.Shares, merged.Nodes = nil, nil
+		}
+		if unlogged := replay.MakeReasonList(replay.Unlogged); merged.Reason.Includes(unlogged) && insert.CanReplay && !insert.Reason.Includes(unlogged) {
+			merged.Reason = merged.Reason.MergeLoggedCopy(insert.Reason)
 		}
 		for _, share := range insert.Shares {
 			if !slices.ContainsFunc(merged.Shares, func(other HeldShare) bool { return other.PartitionID == share.PartitionID }) {
