@@ -110,6 +110,12 @@ type Catalog struct {
 	formatError atomic.Pointer[error]
 	voterIndex  atomic.Int64 // Selects the voter that a node of another shard asks.
 
+	// These let a proposer wait for the round of another. See waitForRunningRounds.
+	lastPromise    atomic.Pointer[promise]
+	runningBallot  atomic.Pointer[consensus.Ballot]
+	reportDuration atomic.Int64 // See getReportDuration.
+	conflictCount  atomic.Int64 // See backOff.
+
 	// acceptorMutex serializes changes of acceptor with their writes. It is locked before installMutex.
 	acceptorMutex sync.Mutex
 	acceptor      atomic.Pointer[consensus.Acceptor]

@@ -14,7 +14,7 @@ import (
 const (
 	// lookupTimeout bounds the wait of a lookup that needs a confirmed catalog.
 	lookupTimeout = 3 * time.Second
-	// proposerTimeout is how long a node leaves an undecided entry to its proposer.
+	// proposerTimeout is how long a node leaves an undecided entry to its proposer, before it asks whether that round still runs.
 	proposerTimeout = 250 * time.Millisecond
 	// voterHedgeDelay is how long a node that cannot vote waits for one voter before it also asks another. It grows with the cluster.
 	voterHedgeDelay = 250 * time.Millisecond
@@ -105,7 +105,10 @@ func (c *Catalog) decideEntry(ctx context.Context, entry *consensus.Entry) error
 	if err != nil || o.History.GetHead() != entry.Parent {
 		return err
 	}
-	return (&proposer{Catalog: c, observation: o}).run()
+	if err := (&proposer{Catalog: c, observation: o}).run(ctx); c.current.Load().history.GetHead() == entry.Parent {
+		return err
+	}
+	return nil
 }
 
 // confirmThroughVoter keeps the load on the voters independent of the size of the cluster. It asks a further voter after each

@@ -19,8 +19,12 @@ import (
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
-// unavailableTimeout is how long a statement retries while the catalog commits nothing.
-const unavailableTimeout = 8 * time.Second
+const (
+	// unavailableTimeout is how long a statement retries while the catalog commits nothing.
+	unavailableTimeout = 8 * time.Second
+	// contentionRoundTrips is how long it retries after conflicts, if the voters answer so slowly that this is longer.
+	contentionRoundTrips = 100
+)
 
 // Execute runs a statement that ddl.Plan accepts. It returns when every group of the table has logged the statement, and two
 // nodes of each of its shards have installed it. If a statement that fails can have an effect, its error is a permanent Unfinished.
@@ -153,12 +157,16 @@ func (c *Catalog) commit(ctx context.Context, checkClient func() error, plan pla
 		return false, fmt.Errorf("wait for other DDL: %w", err)
 	}
 	t := &transaction{Catalog: c, checkClient: checkClient, plan: plan}
-	for {
+	for progressTime := time.Now(); ; {
 		earlier := c.current.Load()
 		retryContext, cancel := context.WithTimeout(ctx, unavailableTimeout)
 		err := c.retry(retryContext, 200*time.Millisecond, t.attemptCommit)
 		cancel()
-		if err == nil || ctx.Err() != nil || c.current.Load() == earlier {
+		if c.current.Load() != earlier {
+			progressTime = time.Now()
+		}
+		isContended := errors.Is(err, consensus.ErrConflict) && time.Since(progressTime) < contentionRoundTrips*c.getReportDuration()
+		if err == nil || ctx.Err() != nil || c.current.Load() == earlier && !isContended {
 			return t.proposed != nil, err
 		}
 	}
@@ -195,7 +203,7 @@ func (t *transaction) attemptCommit(ctx context.Context) error {
 	o, err := t.observe(ctx, t.listCandidates(), consensus.Voters.HasVerifiedWriteQuorum)
 	if err == nil {
 		p := &proposer{Catalog: t.Catalog, observation: o, proposal: proposal, checkClient: t.checkClient}
-		err = p.run()
+		err = p.run(ctx)
 		if p.isProposed {
 			t.proposed = proposal
 		}
@@ -222,7 +230,7 @@ func (t *transaction) runBarrier(ctx context.Context, head consensus.Head) error
 	o, err := t.observe(ctx, t.listCandidates(), consensus.Voters.HasVerifiedWriteQuorum)
 	if err == nil && o.History.GetHead() == head {
 		o.IsBarrier = true
-		err = (&proposer{Catalog: t.Catalog, observation: o}).run()
+		err = (&proposer{Catalog: t.Catalog, observation: o}).run(ctx)
 	}
 	if t.current.Load().history.GetHead() != head {
 		return consensus.ErrConflict

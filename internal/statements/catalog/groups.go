@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// startBatchDelay is how long a started group waits for others, so that one entry records them all.
+	// startBatchDelay is how long a started group waits for others, so that one entry records them all. It grows with the round trip.
 	startBatchDelay = 100 * time.Millisecond
 	// takeoverDelay is the mean time for which a voter leaves that entry to the node of the statement.
 	takeoverDelay = time.Second
@@ -73,7 +73,7 @@ func (c *Catalog) waitForGroups(ctx context.Context, state *ddl.State, groups []
 				addFailure(result.err, result.group)
 			} else if !state.FindTableByUUID(result.group.Table).IsStarted(result.group.Shard) {
 				if started == nil {
-					batchTimer = time.After(startBatchDelay)
+					batchTimer = time.After(startBatchDelay + min(2*c.getReportDuration(), takeoverDelay))
 				}
 				started = append(started, result.group)
 			}

@@ -68,7 +68,7 @@ func (c *Catalog) repair(ctx context.Context, o consensus.Observation) (err erro
 		p.proposal = consensus.EncodeEntry(entry)
 	}
 	if err == nil {
-		err = p.run()
+		err = p.run(ctx)
 	}
 	if err == nil && p.isProposed {
 		c.notifyNodes(ctx, p.proposal.Head, false)

@@ -114,10 +114,14 @@ func (c *Catalog) handleReportGroup(ctx context.Context, request *fanout.Request
 
 // collectReports returns an observation without the witness. It installs the entries that the reporters have committed.
 func (c *Catalog) collectReports(ctx context.Context, nodes []topology.Node, hasQuorum quorumTest) (consensus.Observation, error) {
-	earlier := c.current.Load().history
+	earlier, startTime := c.current.Load().history, time.Now()
 	reports := c.requestReports(ctx, nodes, func(reports []consensus.Report) bool {
 		isDiverged := func(report consensus.Report) bool { return earlier.Excludes(report.Position) }
-		return c.hasOwnReport(reports) && hasQuorum(earlier.GetVoters(), slices.DeleteFunc(slices.Clone(reports), isDiverged))
+		isSufficient := c.hasOwnReport(reports) && hasQuorum(earlier.GetVoters(), slices.DeleteFunc(slices.Clone(reports), isDiverged))
+		if isSufficient {
+			c.reportDuration.Store(int64(time.Since(startTime)))
+		}
+		return isSufficient
 	})
 	o := consensus.Observation{Topology: c.config.Topology, Observer: c.node.Name}
 	o.IsManual = c.config.ManualRestore

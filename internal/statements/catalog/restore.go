@@ -74,7 +74,7 @@ func (r *restorer) runStep(ctx context.Context) error {
 
 func (r *restorer) runRound(o consensus.Observation, proposal *consensus.Entry) error {
 	p := &proposer{Catalog: r.Catalog, observation: o, proposal: proposal}
-	err := p.run()
+	err := p.run(r.ctx)
 	r.report.TransactionCount += p.transactionCount
 	return err
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 )
 
@@ -28,19 +27,25 @@ type proposer struct {
 
 // run returns nil if the round had nothing to do, or if it has installed the entry that it committed. That need not be the proposal.
 // A round runs to its end whatever its client does, because another node would have to complete it.
-func (p *proposer) run() error {
-	startTime := time.Now()
+// ctx ends only the wait for other rounds.
+func (p *proposer) run(ctx context.Context) error {
 	round, err := consensus.PlanRound(p.observation, consensus.Ballot{}, p.proposal)
 	if round == nil || err != nil {
 		return err
 	}
+	if !p.observation.IsRestore && p.waitForRunningRounds(ctx, p.observation) {
+		return consensus.ErrConflict
+	}
+	startTime := time.Now()
 	round, err = p.collectPromises(round)
 	if round != nil && err == nil {
 		err = p.collectVotes(round)
 	}
+	p.markRoundEnded()
 	if errors.Is(err, consensus.ErrConflict) {
-		// The other round needs about as long as this one took, whatever the speed of the disks.
-		wait.Sleep(p.ctx, p.environment.generateJitter(time.Millisecond+min(4*time.Since(startTime), reportTimeout)))
+		p.backOff(ctx, time.Since(startTime))
+	} else {
+		p.conflictCount.Store(0)
 	}
 	return err
 }
@@ -57,6 +62,7 @@ func (p *proposer) collectPromises(expected *consensus.Round) (*consensus.Round,
 		}
 	}
 	p.ballot = p.observation.GetNextBallot(p.environment.generateID())
+	p.runningBallot.Store(&p.ballot)
 	acceptors, others := splitCandidates(p.observation.Reports)
 	plan := func(promises []consensus.Report) (*consensus.Round, error) {
 		p.observation.Reports = slices.Concat(promises, others)
@@ -64,7 +70,7 @@ func (p *proposer) collectPromises(expected *consensus.Round) (*consensus.Round,
 	}
 	promises, callError := p.gatherReports(p.ctx, len(acceptors), callTimeout, func(ctx context.Context, index int) (*consensus.Report, error) {
 		acceptor := acceptors[index].Acceptor
-		request := &consensus.PrepareRequest{Ballot: p.ballot, ProcessID: acceptor.ProcessID, Promised: acceptor.Record.Promised}
+		request := &consensus.PrepareRequest{Ballot: p.ballot, ProcessID: acceptor.ProcessID, Promised: acceptor.Record.Promised, Source: p.node.Name}
 		return p.environment.prepare(ctx, acceptors[index].Node, request)
 	}, func(promises []consensus.Report) bool {
 		round, err := plan(promises)
@@ -112,6 +118,8 @@ func (p *proposer) collectVotes(round *consensus.Round) error {
 	if round.Entry == nil {
 		return nil
 	}
+	// If this node's disk stalls, another node completes the entry.
+	defer time.AfterFunc(p.getProposerTimeout(), p.markRoundEnded).Stop()
 	if err := p.install(round.Entry); err != nil {
 		return err
 	}

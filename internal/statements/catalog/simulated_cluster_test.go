@@ -50,6 +50,8 @@ type simulatedCluster struct {
 	etcd, snapshot simulatedEtcd
 	// The share of messages that are lost, and of those that are slow.
 	lossRate, slowRate float64
+	// extraLatency is added to the limit of every latency, as on nodes that lack CPU time.
+	extraLatency time.Duration
 	// delayRequest, if set, returns a further latency for a request to another node.
 	delayRequest  func(source, target *simulatedNode, request any) time.Duration
 	afterProposal func(author *simulatedNode) // Runs once, when the witness is next replaced.
@@ -125,7 +127,7 @@ func (c *simulatedCluster) getLatency(random *rand.Rand) time.Duration {
 	if random.Float64() < c.slowRate {
 		limit = pick(random, 300*time.Millisecond, 2*time.Second, maximumLatency)
 	}
-	return time.Microsecond + generateDuration(random, limit)
+	return time.Microsecond + generateDuration(random, limit+c.extraLatency)
 }
 
 func (c *simulatedCluster) listReplicas(shardNumber int) []*simulatedNode {

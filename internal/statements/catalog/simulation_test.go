@@ -268,6 +268,13 @@ func (c *simulatedCluster) injectFault(random *rand.Rand, n *simulatedNode) {
 			// The other shards go on without this one, whose operator takes them for lost.
 			c.cutOffFromNodes(duration, c.listReplicas(n.Shard)...)
 			c.runAfter(generateDuration(random, duration), func() { c.runRestore(n, shard.RestoreOptions{AbandonDDL: true}) })
+		}, func() {
+			// The same for long enough that they commit a statement first, so that the histories diverge.
+			c.cutOffFromNodes(maximumFaultDuration, c.listReplicas(n.Shard)...)
+			if p := pick(random, c.listMembers()...).process; p != nil && p.catalog != nil {
+				p.startStatement(createKind, "", statementTime)
+			}
+			c.runAfter(statementTime+duration/4, func() { c.runRestore(n, shard.RestoreOptions{AbandonDDL: true}) })
 		})
 	}
 	pick(random, faults...)()

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 )
@@ -19,6 +20,7 @@ func (c *Catalog) buildReport(acceptor consensus.Acceptor) *consensus.Report {
 	if acceptor.Record.Vote.Base != report.Position.Head {
 		report.Acceptor.Record.Vote.Entry = nil // Its index is decided.
 	}
+	c.describeRounds(report)
 	if err := c.getInstallError(); err != nil {
 		report.InstallError = err.Error()
 	}
@@ -33,6 +35,7 @@ func (c *Catalog) handlePrepare(_ context.Context, request *consensus.PrepareReq
 	if err != nil {
 		return nil, err
 	}
+	c.lastPromise.Store(&promise{ballot: request.Ballot, proposer: request.Source, head: c.current.Load().history.GetHead(), time: time.Now()})
 	return c.buildReport(acceptor), nil
 }
 

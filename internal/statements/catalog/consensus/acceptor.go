@@ -53,6 +53,7 @@ type PrepareRequest struct {
 	// a disk loses its promise, the round that verifies the disk either sees that ballot or makes its other requests fail.
 	ProcessID uint64 `cbor:"2,keyasint"`
 	Promised  Ballot `cbor:"3,keyasint"`
+	Source    string `cbor:"4,keyasint,omitempty"` // The node that runs the round.
 }
 
 // Prepare returns the state after request. Its Record must be durable before the reply.
@@ -98,4 +99,8 @@ type Report struct {
 	// DivergedNodes lists the nodes whose copies it has found to have diverged from its own.
 	DivergedNodes []string `cbor:"7,keyasint,omitempty"`
 	InstallError  string   `cbor:"8,keyasint,omitempty"` // Why its disk or its groups lag behind the history.
+	// Proposer is the node that has its promise, if that round can be unfinished. RunningBallot is that of the round which
+	// the node itself runs. They only keep rounds from preempting each other: safety does not depend on them.
+	Proposer      string `cbor:"9,keyasint,omitempty"`
+	RunningBallot Ballot `cbor:"10,keyasint,omitzero"`
 }
