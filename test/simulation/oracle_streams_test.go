@@ -199,7 +199,7 @@ func (o *oracle) isResent(saved *share) bool {
 	}
 	isReported := o.getRow(saved.key).isHeldForOffsets || o.isDestroyed(saved)
 	for _, key := range listOffsets(offsets) {
-		isStored := key.offset < o.catalog.getSkippedOffset(key.name) && isReported
+		isStored := key.offset < o.catalog.getSkippedOffset(key.name) && (isReported || o.hasDestroyedReplacement(saved, key))
 		for _, g := range o.groups {
 			m := g.nodes[0].applied.model
 			// checkStreams allows an unrecorded offset only after a drop or SKIP STREAM.
@@ -214,6 +214,19 @@ func (o *oracle) isResent(saved *share) bool {
 	}
 	o.recordCoverage("resent batch")
 	return true
+}
+
+// hasDestroyedReplacement reports whether a later batch has logged the record of saved at key, and faults, but no drop, have removed that copy.
+func (o *oracle) hasDestroyedReplacement(saved *share, key offsetKey) bool {
+	for _, records := range o.contents {
+		if slices.ContainsFunc(records, func(r insertRecord) bool {
+			return r.key.number != saved.key.number && r.isLogged && r.builtAt > saved.builtAt && r.partition == saved.partition &&
+				slices.Contains(listOffsets(r.block.Stream), key) && !o.isDropped(r.share) && o.isDestroyed(r.share)
+		}) {
+			return o.mayDestroyRows()
+		}
+	}
+	return false
 }
 
 // mayLackProof reports whether the history of a can have forgotten that it has consumed its offsets with the batch of replayed.
