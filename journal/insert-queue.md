@@ -41,6 +41,9 @@ leader has committed in the last second, and a bypass ends by time.
 **Wrong guess: a low rate for one second shows it.** That rule began 62 bypasses in the first 40 s, and 1,390 by the end, with a dashboard p99 of 40 s. They rose when the weakest shards
 reached 300 parts, from which a leader spaces its batches. Such a leader now reports its peak, and the threshold is an eighth of another shard's peak in place of a quarter.
 
+Deliveries were first paced as a backfill. After one short bypass on 120 machines, queries then took 4 to 11 s for half a minute. A backlog of up to
+256 MiB in one shard is now paced as live inserts are.
+
 ## What the simulator and the tests found
 
 - An attempt that the node had abandoned could reserve again after a `DROP PARTITION`, and return the dropped rows. It now ends with its ticket.

@@ -13,6 +13,10 @@ const (
 	maxDeliveryParts = 500
 )
 
+// maxUrgentBytes bounds a backlog that is delivered as live inserts are, because queries wait for it. At a busy home, each delivery of a
+// backfill waits for seconds behind all others.
+const maxUrgentBytes = 16 * maxDeliveryBytes
+
 // GetDeliveryConcurrency returns how many deliveries a shard runs at once for one home. A merge uses one core, so a home with few
 // queueing shards would catch up slowly with one from each.
 func GetDeliveryConcurrency(shardCount int) int {
@@ -28,6 +32,8 @@ type Plan struct {
 	// that the DDL up to it has removed, and later DDL removes them in the home as well.
 	Position manifest.Position
 	Version  uint64
+	// IsBackfill says that the backlog is large enough to slow down the live inserts of its home.
+	IsBackfill bool
 }
 
 // PlanDeliveries returns the next deliveries to home, at most maxCount, by a replica that has the parts up to readableIndex.
@@ -41,11 +47,15 @@ func PlanDeliveries(state *manifest.Manifest, home int, readableIndex uint64, ma
 		sizeBytes uint64
 	}
 	var parts []queuedPart
+	backlogBytes := uint64(0)
 	for id, partition := range state.Partitions {
 		if manifest.GetQueuedHome(id) != home {
 			continue
 		}
 		attached := partition.GetAttachedParts()
+		for index := 0; index < len(attached) && backlogBytes <= maxUrgentBytes; index++ {
+			backlogBytes += attached[index].SizeBytes
+		}
 		if limit := maxCount * maxDeliveryParts; len(attached) > limit {
 			attached = attached[:limit]
 			readableIndex = min(readableIndex, attached[limit-1].Max) // A later entry would lack its part in this partition.
@@ -58,7 +68,7 @@ func PlanDeliveries(state *manifest.Manifest, home int, readableIndex uint64, ma
 		return cmp.Or(cmp.Compare(a.Max, b.Max), cmp.Compare(a.Partition, b.Partition))
 	})
 	for len(plans) < maxCount && len(parts) > 0 && parts[0].Max <= readableIndex {
-		plan, sizeBytes := Plan{Position: state.Head.Position, Version: state.Version}, uint64(0)
+		plan, sizeBytes := Plan{Position: state.Head.Position, Version: state.Version, IsBackfill: backlogBytes > maxUrgentBytes}, uint64(0)
 		for index, part := range parts {
 			isFull := sizeBytes >= maxDeliveryBytes || index >= maxDeliveryParts
 			if part.Max > readableIndex || isFull && part.Max != parts[index-1].Max {

@@ -182,6 +182,14 @@ func TestDeliveriesHaveWholeEntries(t *testing.T) {
 	}
 }
 
+func TestOnlyLargeBacklogIsBackfill(t *testing.T) {
+	for entryCount, expected := range map[uint64]bool{1: false, 600: false, 36_000: true} {
+		if plan := PlanDeliveries(createBacklog(entryCount, 250_000), 2, entryCount, 1)[0]; plan.IsBackfill != expected {
+			t.Errorf("with %d entries, IsBackfill = %v", entryCount, plan.IsBackfill)
+		}
+	}
+}
+
 // BenchmarkPlanDeliveries has the parts of an hour of live load. The planner runs under the mutex of its group.
 func BenchmarkPlanDeliveries(b *testing.B) {
 	state := createBacklog(36_000, 250_000)

@@ -257,7 +257,7 @@ func isConflict(err error) bool {
 func (r *deliveryRun) writeBlocks(ctx context.Context, batch replay.Batch, indexes []int, shardNumber int, target replay.Destination,
 	mayWrite func(index int, selection shard.Selection) (bool, error),
 ) (refused []int, err error) {
-	request := shard.InsertRequest{Table: r.table, Shard: shardNumber, IsVersionExact: true, IsThrottled: true, IsBackfill: true, IsDelivery: true}
+	request := shard.InsertRequest{Table: r.table, Shard: shardNumber, IsVersionExact: true, IsThrottled: true, IsBackfill: r.plan.IsBackfill, IsDelivery: true}
 	for _, index := range indexes {
 		request.Blocks = append(request.Blocks, target.ConvertBlock(batch.Blocks[index]))
 		for _, source := range batch.Sources[index] {
