@@ -76,6 +76,9 @@ The first three rows have starts that divide a minute. In the drill's seed each 
   hash table now skips the repeats of a key of two words, and has its own loops for such keys. Its share of `BenchmarkBuild` fell from 44% to 30%.
 - The first drill on an idle machine took twice as long with the rollup, 17 s against 8 s. The states of the seed, which has 11 million groups, were still being built in the drain.
 
+One reference drill of one shard, with two pinned cores for each node and tmpfs, then took 12.8 s without the rollup and 16.2 s with it, at 1.08 and 1.50 CPU-seconds per million rows.
+That is 27% more, against a target of 25%. The dashboard's p99 fell from 271 to 82 ms; half of its queries differ between the two. Both ran at once, on an otherwise idle machine with a third drill.
+
 ## Many queries in a drain
 
 With 250 campaign queries a second on three nodes of two cores, one reference drill took 47 s in place of 16, at 18 ms of CPU for each query, and another did not end. Queries outweigh merges
