@@ -1,6 +1,6 @@
 # Journal
 
-Each file records one [bug](#bugs), or one decision: the problem, the options with their measurements, the failures and the choice. Figures are those of
+[The bugs](bugs/README.md) have their own directory. Each file here records one decision: the problem, the options with their measurements, the failures and the choice. Figures are those of
 their time. [Performance](../docs/performance.md) has the current ones, and [the protocol](../docs/protocol.md) the current rules.
 
 | Topic | Decisions |
@@ -23,345 +23,3 @@ their time. [Performance](../docs/performance.md) has the current ones, and [the
 [Open work](open-work.md) lists the targets that are missed or not started.
 
 [`unreleased/`](unreleased) has the entries of commit 4651145. Its kernels, merge, multiplexed calls, analytical SQL, spilling and scheduler are in the product. Its placement is not.
-
-## Bugs
-
-Each file says how a bug was found, its cause, its fix, what that costs, and its test. The [known issues](../docs/known-issues.md) list what is open. A file describes its time, and a later decision above can have closed what it leaves open.
-A class is that of the first report. A bug with several causes can have several files.
-
-### Lost or changed rows
-
-- [LOSS-01](LOSS-01.md): A node that missed an ALTER saved other values than were sent
-- [LOSS-02](LOSS-02.md): A distant TTL wrapped, and deleted rows
-- [LOSS-03](LOSS-03.md): ADD COLUMN rebound a tuple field
-- [LOSS-04](LOSS-04.md): SYNC REPLICA succeeded while a drop was undecided
-- [LOSS-05](LOSS-05.md): One failed read deleted the staged file of a saved insert
-- [LOSS-06](LOSS-06.md): The upgrade expired rows that were older than the TTL's column
-- [LOSS-07](LOSS-07.md): The upgrade changed the values of an added column
-- [LOSS-08](LOSS-08.md): Overlapping FREEZE statements deleted each other's files
-- [LOSS-09](LOSS-09.md): Backups that succeeded without their rows
-- [LOSS-10](LOSS-10.md): An export changed values, or could not be loaded
-- [LOSS-11](LOSS-11.md): A repeated token discarded a value in an added column
-- [LOSS-12](LOSS-12.md): An equal insert was discarded after its window, or after the columns were reordered
-- [LOSS-13-backup](LOSS-13-backup.md): ATTACH BACKUP took distinct equal inserts for one
-- [LOSS-13b](LOSS-13b.md): Salvage deleted an insert without a token that the other branch also had
-- [LOSS-14-repeat](LOSS-14-repeat.md): Part of an insert counted as all of it
-- [LOSS-14b](LOSS-14b.md): Salvage deleted the last copy of rows whose retry had moved
-- [LOSS-15](LOSS-15.md): After a connection reset, clickhouse-connect saved only the end of a file
-- [LOSS-16](LOSS-16.md): Loads succeeded without their data
-- [LOSS-17](LOSS-17.md): A schedule lacked a saved block
-- [LOSS-18](LOSS-18.md): An old disk, an empty disk and a wipe forked a shard without a flag
-- [LOSS-19](LOSS-19.md): Other clients of etcd hid a snapshot restore
-- [LOSS-20](LOSS-20.md): A rollback of etcd's directories forked a shard although another had seen it
-- [LOSS-21](LOSS-21.md): A flipped bit in the newest write-ahead log removed synced entries
-- [LOSS-22](LOSS-22.md): --abandon-ddl destroyed values, and let a shard start empty
-- [LOSS-23](LOSS-23.md): Salvage hid saved rows, and left detached ones on one disk
-- [LOSS-24](LOSS-24.md): JSON and typed strings were stored with other values
-- [LOSS-25](LOSS-25.md): A constructed hash collision is discarded
-- [LOSS-26](LOSS-26.md): A restart deleted the rows of an acknowledged ATTACH BACKUP
-- [LOSS-27](LOSS-27.md): A crash between the renames into salvage/ split an insert
-- [LOSS-28](LOSS-28.md): A transient EIO set the intact last copy aside for ever
-- [LOSS-29](LOSS-29.md): A replica without its journal deleted a saved staged file after --assume-lost
-- [LOSS-30](LOSS-30.md): A restore from parts restarted every deduplication window
-- [LOSS-31](LOSS-31.md): Parts of 7db1556 that precede 32 partition operations
-- [LOSS-32](LOSS-32.md): FREEZE removed a detached partition from its backup
-- [LOSS-33](LOSS-33.md): A load that overlapped a drop kept an outdated table version
-- [LOSS-34](LOSS-34.md): A reload after a corrected TTL succeeded and stored nothing
-- [LOSS-35](LOSS-35.md): A load after a mistaken TTL confused equal inserts
-- [LOSS-36](LOSS-36.md): A row of a repeated upload was taken for its header
-- [LOSS-37](LOSS-37.md): Loads skipped the values of a column, and client.command doubled rows
-- [LOSS-38](LOSS-38.md): A default stored a value outside its type, and the export was refused
-- [LOSS-39](LOSS-39.md): The value of an added MATERIALIZED column was discarded as a duplicate
-- [LOSS-40](LOSS-40.md): Loads skipped an inner tuple, and the fields of an array of tuples
-- [LOSS-41](LOSS-41.md): --assume-lost began an empty history without recording the loss
-- [LOSS-42](LOSS-42.md): --assume-lost deleted the last copy of rows that a backup had returned
-- [LOSS-43](LOSS-43.md): A dotted key inside the object of a tuple was skipped
-- [LOSS-44](LOSS-44.md): Refusals of one insert stopped the deduplication clock of all
-- [LOSS-45](LOSS-45.md): A JSON array that started with null was skipped with its objects
-- [LOSS-46](LOSS-46.md): An interrupted copy of a backup loaded as a complete one
-- [LOSS-47](LOSS-47.md): A nested NULL date became local midnight
-- [LOSS-48](LOSS-48.md): A read error of standard input counted as its end
-- [LOSS-49](LOSS-49.md): The staged files of a saved insert counted as an incomplete transfer
-- [LOSS-50](LOSS-50.md): Equal inserts of two users counted as one despite DEFAULT currentUser()
-- [LOSS-51](LOSS-51.md): An omitted default that derived from now() was outside the hash
-- [LOSS-52](LOSS-52.md): A backup omitted the detached parts that its replica lacked
-- [LOSS-53](LOSS-53.md): The TTL deleted a row whose default overflowed for its session
-- [LOSS-54](LOSS-54.md): Inserts that differed in a skipped field counted as one
-- [LOSS-55](LOSS-55.md): A retry with the same partitions but other rows in them doubled and lost rows
-- [LOSS-56](LOSS-56.md): A repeated token discarded a value that only a dropped type equated
-- [LOSS-57](LOSS-57.md): The return of voided rows restarted their deduplication window
-- [LOSS-58](LOSS-58.md): A backup's file with the content of another part loaded without an error
-- [LOSS-59](LOSS-59.md): The TTL no longer recognized a default that 9e569eb had wrapped
-- [LOSS-60](LOSS-60.md): A reloaded insert took the window of an equal one
-- [LOSS-65](LOSS-65.md): A foreign registry replaced the history of intact replicas
-- [LOSS-66](LOSS-66.md): `status` was healthy on a replaced node without parts
-- [LOSS-67](LOSS-67.md): `FREEZE` succeeded with a corrupt part
-- [LOSS-68](LOSS-68.md): clickhouse-go reported success without the flushed rows of a batch
-- [LOSS-71](LOSS-71.md): The runbook's export and load lost rows that were exempt from the TTL
-- [LOSS-69](LOSS-69.md): A lagging node made clickhouse-go omit the value of an added column
-- [LOSS-70](LOSS-70.md): A script stored its next statement as rows of inline data
-- [LOSS-72](LOSS-72.md): The staged file of a refused replay was the last copy
-
-### Doubled rows and wrong answers
-
-- [WRONG-01](WRONG-01.md): A failover under LIMIT repeated and omitted rows
-- [WRONG-02](WRONG-02.md): clickhouse-connect took a cut result for a complete one
-- [WRONG-03](WRONG-03.md): A node's second attempt brought rows back after a drop
-- [WRONG-04](WRONG-04.md): A backup statement ran after its timeout
-- [WRONG-05](WRONG-05.md): An insert that got HTTP 400 had stored rows
-- [WRONG-06](WRONG-06.md): The wait for the catalog used up the deduplication window
-- [WRONG-07](WRONG-07.md): A retry with the same bytes was doubled after an ALTER
-- [WRONG-08](WRONG-08.md): The upgrade from 7db1556 ended the deduplication window
-- [WRONG-09](WRONG-09.md): One run of lodestone sql stored its standard input twice
-- [WRONG-10](WRONG-10.md): ATTACH BACKUP doubled a rewritten partition
-- [WRONG-11](WRONG-11.md): DROP TABLE IF EXISTS hid a pending drop
-- [WRONG-12](WRONG-12.md): An HTTP session expired during its own request
-- [WRONG-13](WRONG-13.md): A trailing SETTINGS clause let INSERT SELECT save a partial result
-- [WRONG-14](WRONG-14.md): Inserted values changed silently
-- [WRONG-15](WRONG-15.md): Defaults and VALUES lacked their node and user
-- [WRONG-16](WRONG-16.md): Four wrong answers of joins
-- [WRONG-17](WRONG-17.md): Four wrong answers of GROUP BY, UNION, LIMIT and WITH FILL
-- [WRONG-18](WRONG-18.md): One call of rand() had several values in a row
-- [WRONG-19](WRONG-19.md): IN with another type, <=>, and small differences of functions
-- [WRONG-20](WRONG-20.md): Expired rows returned
-- [WRONG-21](WRONG-21.md): A stale read showed a state that the shard never had
-- [WRONG-22](WRONG-22.md): A file with another part's content was served
-- [WRONG-23](WRONG-23.md): A retry with map entries in another order was doubled
-- [WRONG-24](WRONG-24.md): An interrupted write corrupted a native result
-- [WRONG-25](WRONG-25.md): SETTINGS in a nested UNION, and ONLY JOIN
-- [WRONG-26](WRONG-26.md): A native retry was doubled after ADD COLUMN, and any retry after 65 dropped columns
-- [WRONG-27](WRONG-27.md): sum(cost / 1000) was 0
-- [WRONG-28](WRONG-28.md): lodestone sql doubled piped VALUES with now()
-- [WRONG-29](WRONG-29.md): The prompt removed tabs, and a half-closed native connection got a truncated success
-- [WRONG-30](WRONG-30.md): An epoch from a fast clock defeated a later forced restore
-- [WRONG-31](WRONG-31.md): A clock step on the leader doubled a retry
-- [WRONG-32](WRONG-32.md): An outage with code 285 used up the deduplication window
-- [WRONG-33](WRONG-33.md): Two processes of a node confirmed an old read, or both exited
-- [WRONG-34](WRONG-34.md): Three results of lost evidence
-- [WRONG-35](WRONG-35.md): clickhouse-connect reported a refusal for saved rows
-- [WRONG-36](WRONG-36.md): A power loss undid the removals of FREEZE and UNFREEZE
-- [WRONG-37](WRONG-37.md): An outage of another shard doubled a retry without a token
-- [WRONG-38](WRONG-38.md): Four more ways in which ATTACH BACKUP doubled a rewritten partition
-- [WRONG-39](WRONG-39.md): ATTACH BACKUP between an insert and its retry doubled it
-- [WRONG-40](WRONG-40.md): A float for a DateTime64 was refused or stored as another time
-- [WRONG-41](WRONG-41.md): Code 210 said "nothing was saved" for saved rows
-- [WRONG-42](WRONG-42.md): clickhouse-connect took a cut result of small blocks for a complete one
-- [WRONG-43](WRONG-43.md): An ANY JOIN in a right subquery depended on the order of AND
-- [WRONG-44](WRONG-44.md): Two fixes of the planner changed right answers
-- [WRONG-45](WRONG-45.md): Five more retries without a token were doubled
-- [WRONG-46](WRONG-46.md): An older backup doubled a partition after the load of a newer one
-- [WRONG-47](WRONG-47.md): A second change of the TTL let salvage return expired rows
-- [WRONG-48](WRONG-48.md): A retry was doubled after the drop of a session default that reads a column
-- [WRONG-49](WRONG-49.md): An extraction took a voided attempt for its retry
-- [WRONG-50](WRONG-50.md): Floats were refused for resembling a date in any year
-- [WRONG-51](WRONG-51.md): clickhouse-connect takes a response that is cut in its headers for an empty result
-- [WRONG-52](WRONG-52.md): Full disks ended the window of a large insert
-- [WRONG-53](WRONG-53.md): An outage of the source ended the window of INSERT ... SELECT
-- [WRONG-54](WRONG-54.md): A query read one table at two positions
-- [WRONG-55](WRONG-55.md): sum(cost / 1000 * 1.19) was 0
-- [WRONG-56](WRONG-56.md): An automatic retry of a load undid a drop
-- [WRONG-57](WRONG-57.md): A forced load doubled a retry after an assumed loss
-- [WRONG-58](WRONG-58.md): The hash of an omitted default depended on the batches
-- [WRONG-59](WRONG-59.md): A partial retry lost its content ID
-- [WRONG-60](WRONG-60.md): A token in the SETTINGS of a subquery was ignored
-- [WRONG-61](WRONG-61.md): The staging marker was removed before its files
-- [WRONG-62](WRONG-62.md): A conversion to a common type kept the time zone of its source
-- [WRONG-63](WRONG-63.md): A new column was computed with the functions of 9e569eb
-- [WRONG-64](WRONG-64.md): A Parquet TIME became a bare number in a string column
-- [WRONG-66](WRONG-66.md): An empty setting removed the token of a file
-- [WRONG-67](WRONG-67.md): The shell replaced the user's fallback token
-- [WRONG-68](WRONG-68.md): The indentation after FORMAT became a row
-- [WRONG-69](WRONG-69.md): A Unix time was read in the wrong unit
-- [WRONG-70](WRONG-70.md): An exported Unix time was loaded as a date
-- [WRONG-71](WRONG-71.md): A Parquet map exchanged its keys and values
-- [WRONG-72](WRONG-72.md): An escaped \N in a parameter became NULL
-- [WRONG-73](WRONG-73.md): Two tuple fields with one flattened name got the same CSV value
-- [WRONG-74](WRONG-74.md): Comments did not nest within VALUES
-- [WRONG-75](WRONG-75.md): A Date outside the range of DateTime wrapped
-- [WRONG-76](WRONG-76.md): Unix milliseconds were NULL in toDateTime64OrNull
-- [WRONG-77](WRONG-77.md): IN matched members that differ from the key
-- [WRONG-78](WRONG-78.md): The equality of a tuple with a literal NULL was always NULL
-- [WRONG-79](WRONG-79.md): A conditional removed the padding of a FixedString
-- [WRONG-80](WRONG-80.md): WITH FILL truncated the step of a Decimal
-- [WRONG-81](WRONG-81.md): A retry with the same fallback token was doubled
-- [WRONG-82](WRONG-82.md): A drop succeeded without effect after two forced generations
-- [WRONG-83](WRONG-83.md): A partial retry that nearly full disks refused was doubled
-- [WRONG-85](WRONG-85.md): The sweep deleted dropped records within their window
-- [WRONG-86](WRONG-86.md): A retry that admission refuses for a whole window is doubled
-- [WRONG-87](WRONG-87.md): The load of a backup used up the count window of live inserts
-- [WRONG-88](WRONG-88.md): After --from-parts, the retry of a reloaded insert was doubled
-- [WRONG-89](WRONG-89.md): A load doubled the retry of the second of two equal inserts from before the upgrade
-- [WRONG-90](WRONG-90.md): Two backups doubled an insert from before the upgrade
-- [WRONG-91](WRONG-91.md): A retry was doubled after a salvage into an empty shard
-- [WRONG-92](WRONG-92.md): revision() was accepted as deterministic
-- [WRONG-95](WRONG-95.md): Parquet strings for a time were parsed with the syntax of CAST, and an exponent lost digits in a Decimal
-- [WRONG-96](WRONG-96.md): A parameter of the year 9999 in Unix seconds became a time of 1978
-- [WRONG-97](WRONG-97.md): One Exec of database/sql stores an insert twice
-- [WRONG-98](WRONG-98.md): A salvage doubled a retry with a fallback token
-- [WRONG-99](WRONG-99.md): Reads after ATTACH PARTITION lacked rows that waited for salvage
-- [WRONG-100](WRONG-100.md): A salvage undid the drop of a retry
-- [WRONG-101](WRONG-101.md): An isolated node served a dropped table beside a healthy registry
-- [WRONG-102](WRONG-102.md): A retry was doubled after a salvage without a forced restore
-- [WRONG-103](WRONG-103.md): WITH FILL and shadowed WITH items differed from ClickHouse
-- [WRONG-104](WRONG-104.md): LIMIT 0 omitted the row of WITH TOTALS
-
-### Crashes and failed guards
-
-- [CRASH-01](CRASH-01.md): A client without a login exhausted the memory of a node
-- [CRASH-01-coordinators](CRASH-01-coordinators.md): Clients without a certificate could exhaust the memory of a coordinator
-- [CRASH-02](CRASH-02.md): A wide added column crashed every replica
-- [CRASH-03](CRASH-03.md): A time zone of the host blocked DDL or every start
-- [CRASH-04](CRASH-04.md): Temporary files filled the disk and ended the node
-- [CRASH-05](CRASH-05.md): Small inserts expanded past the memory limit
-- [CRASH-06](CRASH-06.md): Response buffers had no budget
-- [CRASH-07-planner](CRASH-07-planner.md): Planning took memory beyond every limit
-- [CRASH-07-sessions](CRASH-07-sessions.md): HTTP sessions held gigabytes
-- [CRASH-08](CRASH-08.md): A power loss after a Raft snapshot left a coordinator with other data
-- [CRASH-09](CRASH-09.md): A replaced coordinator crashed at every start, or exited
-- [CRASH-10](CRASH-10.md): A power loss emptied the cluster file, keys and passwords
-- [CRASH-11](CRASH-11.md): A read-only user killed an admin's statement
-- [CRASH-12](CRASH-12.md): 16 MiB of skipped lines panicked in an insert
-- [CRASH-13](CRASH-13.md): ATTACH BACKUP kept every insert record in memory
-- [CRASH-14](CRASH-14.md): A frozen process resumed, and its replacement exited
-- [CRASH-15](CRASH-15.md): The inputs of an added default had no bound
-- [CRASH-16](CRASH-16.md): The windows of decompressors were outside the memory limit
-- [CRASH-17](CRASH-17.md): Very long rows of arrays exceeded the memory limit
-- [CRASH-18](CRASH-18.md): A request made a stopping coordinator panic
-- [CRASH-19](CRASH-19.md): A joining coordinator took a removed member ID, and exited
-- [CRASH-20](CRASH-20.md): A node with a staged file did not start
-- [CRASH-21](CRASH-21.md): A candidate that counted as empty cut its applied entries
-- [CRASH-22](CRASH-22.md): `ATTACH BACKUP` crashed a node whose cluster file lacked a shard
-
-### Work that stopped
-
-- [HANG-01](HANG-01.md): A drain beside dashboards collapsed
-- [HANG-02](HANG-02.md): A leader with a stalled, full or unreadable disk stayed the leader
-- [HANG-03](HANG-03.md): Three kinds of read failed while the registry was missing or stale
-- [HANG-03-union](HANG-03-union.md): A UNION failed while the registry of a later table was missing
-- [HANG-04](HANG-04.md): A stalled disk hung streamed queries
-- [HANG-05](HANG-05.md): Two large or failing merges stopped all merges of their partition
-- [HANG-06](HANG-06.md): A fetch waited for a stalled disk, or restarted at byte 0
-- [HANG-07](HANG-07.md): A native insert of many blocks deadlocked
-- [HANG-08](HANG-08.md): DROP TABLE waited for a fetch
-- [HANG-09](HANG-09.md): Slow uploads blocked live inserts
-- [HANG-10](HANG-10.md): A node that was cut off from one leader refused that shard's inserts
-- [HANG-11](HANG-11.md): The replacement of a frozen node never caught up
-- [HANG-12](HANG-12.md): Statements that did not stop
-- [HANG-13](HANG-13.md): lodestone sql waited for a frozen node without end
-- [HANG-14](HANG-14.md): A node outside the voting shards refused DDL
-- [HANG-15](HANG-15.md): After --from-parts, one failing salvage stopped all reads
-- [HANG-16](HANG-16.md): A slow recovering replica caused repeated elections
-- [HANG-17](HANG-17.md): An interrupted migration of a large catalog blocked the cluster
-- [HANG-18](HANG-18.md): A large ATTACH BACKUP never loaded anything
-- [HANG-19](HANG-19.md): A stale read raised KeyError in clickhouse-driver
-- [HANG-20](HANG-20.md): Long after DROP COLUMN, one dead shard blocked inserts into the others
-- [HANG-21](HANG-21.md): With a replica down, a full, slow or stalled etcd failed reads
-- [HANG-22](HANG-22.md): After a crash during CREATE TABLE, a wipe with three intact disks needed a flag
-- [HANG-23](HANG-23.md): A leader that could not read its parts stayed the leader
-- [HANG-24](HANG-24.md): Concurrent key lookups stalled an idle node
-- [HANG-25](HANG-25.md): A long query delayed a short one over many parts by seconds
-- [HANG-26](HANG-26.md): Aggregations ran outside the scan limit
-- [HANG-27](HANG-27.md): A coordinator's late first start did not complete a quorum
-- [HANG-28](HANG-28.md): A staged file that could supply no part kept --void-missing from ending
-- [HANG-29](HANG-29.md): A restore did not use the relay
-- [HANG-30](HANG-30.md): Two replicas that could not win an election starved the third
-- [HANG-31](HANG-31.md): A leader with a stalled disk resigned although no follower could be elected
-- [HANG-32](HANG-32.md): A forced epoch without rows masked the current replica
-- [HANG-33](HANG-33.md): A stalled leader without a link to one follower blocked two healthy replicas
-- [HANG-34](HANG-34.md): A preferred replica without etcd interrupted its shard every 30 s
-- [HANG-35](HANG-35.md): A candidate that received no votes starved the only replica that could win
-- [HANG-36](HANG-36.md): A restore failed on a follower without a link to its leader
-- [HANG-37](HANG-37.md): With one cut link, the restore of the catalog failed and advised `--abandon-ddl`
-- [HANG-38](HANG-38.md): Four delayed repairs blocked all fetches of a table
-- [HANG-39](HANG-39.md): A slow leader without a link to one follower does not hand over
-- [HANG-40](HANG-40.md): A stalled disk blocks its replica after some hundred inserts
-- [HANG-41](HANG-41.md): A node with a stalled disk did not exit on SIGTERM
-- [HANG-42](HANG-42.md): Disks that need over 4 s for a journal sync elect no leader
-- [HANG-43](HANG-43.md): A failing salvage after ATTACH PARTITION refuses reads of all partitions
-- [HANG-44](HANG-44.md): A restore of 333 shards on one machine does not finish
-- [HANG-45](HANG-45.md): A coordinator of an earlier ensemble joined the new one with its log
-- [late-append-after-handover](late-append-after-handover.md): A late append undid a handover
-
-### Other broken promises
-
-- [OTHER-01](OTHER-01.md): The status, a metric and an alert missed refused inserts
-- [OTHER-02](OTHER-02.md): Four commands had wrong exit codes
-- [OTHER-03-dry-run](OTHER-03-dry-run.md): A dry run reported losses that the restore did not have
-- [OTHER-03b](OTHER-03b.md): A restore failed for a table that a node had dropped, or did not have yet
-- [OTHER-04](OTHER-04.md): A slow registry allowed stale reads
-- [OTHER-05](OTHER-05.md): OPTIMIZE succeeded and left many parts
-- [OTHER-06](OTHER-06.md): AND did not guard its operand, and a subquery was no group key
-- [OTHER-07](OTHER-07.md): A dropped table kept files open
-- [OTHER-08](OTHER-08.md): The documents contradicted each other and the code
-- [OTHER-09](OTHER-09.md): An old disk fetches rows that it has
-- [OTHER-10](OTHER-10.md): No statement releases the backup of a dropped table
-- [OTHER-11](OTHER-11.md): The sources of a failing merge never expired
-- [OTHER-12](OTHER-12.md): Guards did not protect five kinds of expression
-- [OTHER-13](OTHER-13.md): A sum of Decimal128 quotients got code 407
-- [OTHER-14](OTHER-14.md): The retry of saved split JSON was refused after a column was replaced
-- [OTHER-15](OTHER-15.md): The status missed inserts that were refused for their temporary files
-- [OTHER-16](OTHER-16.md): A small Parquet file with NULL columns was refused
-- [OTHER-17](OTHER-17.md): A retry is refused after ADD COLUMN of a tuple
-- [OTHER-18](OTHER-18.md): A Parquet file with a NULL structure was refused
-- [OTHER-19](OTHER-19.md): The drill omitted the cause of a crash
-- [OTHER-20](OTHER-20.md): An ordinary retry left a `salvage-equal` file
-- [OTHER-21](OTHER-21.md): Concatenated brotli streams were refused
-- [OTHER-22](OTHER-22.md): A load of expired rows needs the catalog
-- [OTHER-23](OTHER-23.md): An earlier release's backup of an empty shard was refused
-- [OTHER-24](OTHER-24.md): A restarted follower was in sync before it had fetched anything
-- [OTHER-25](OTHER-25.md): `status` advised force flags, and omitted the mismatch behind them
-- [OTHER-26](OTHER-26.md): A computed Bool above 1 blocked inserts and exports
-- [OTHER-27](OTHER-27.md): With one cut link, `status` called a writable shard read-only
-- [OTHER-28](OTHER-28.md): `status` missed stalled disks, and no alert covered the coordinators
-- [OTHER-29](OTHER-29.md): With one cut link, the dry run failed and `status` advised `--assume-lost`
-- [OTHER-30](OTHER-30.md): `status` on a node without etcd reported a lost quorum
-- [OTHER-31](OTHER-31.md): An overlapping RowBinary attempt got a permanent error
-- [OTHER-32](OTHER-32.md): The report of a restore omitted its own republication
-- [OTHER-33](OTHER-33.md): An idle node kept running although each fsync failed
-- [OTHER-34](OTHER-34.md): `status` on a node without etcd omitted the problems of the catalog
-- [OTHER-40](OTHER-40.md): A restore request on an isolated replica repaired later damage
-- [OTHER-41](OTHER-41.md): The runbook's load of a backup failed for root, and named the wrong command to repeat
-- [OTHER-42](OTHER-42.md): Two tables with equal qualified names failed every scrape
-- [OTHER-44](OTHER-44.md): A comment before FROM INFILE removed the format
-- [OTHER-43](OTHER-43.md): `status` was `HEALTHY` beside a coordinator with a stalled disk
-- [OTHER-45](OTHER-45.md): `status` was `HEALTHY` with a cut link between two followers
-- [killed-ddl](killed-ddl.md): A killed DDL statement got a retryable code
-
-### Faulty checks
-
-- [TEST-01](TEST-01.md): The peak memory of GROUP BY depended on scheduling
-- [TEST-02](TEST-02.md): Tests that failed now and then
-- [TEST-03](TEST-03.md): One mutation was skipped
-- [TEST-04](TEST-04.md): Checks that excused faults of the product
-- [TEST-05-clickhouse-connect](TEST-05-clickhouse-connect.md): CI did not run the driver
-- [TEST-06](TEST-06.md): Three mutations were loosened, and a needed election rule was removed
-- [TEST-07](TEST-07.md): Two races in the test harness
-- [TEST-08](TEST-08.md): The simulated operator did not finish two restores
-- [TEST-09](TEST-09.md): Larger insert records exceeded the memory bound of a load
-- [TEST-10](TEST-10.md): New tests depended on timing
-- [TEST-11](TEST-11.md): The oracle counted a dropped attempt as a copy of its retry
-- [TEST-12](TEST-12.md): The simulated operator did not name a replaced disk
-- [TEST-13](TEST-13.md): The check of disk IDs ignored the admissions before `--from-parts`
-- [TEST-14](TEST-14.md): A salvage test failed on the files of a failed attempt
-- [TEST-15](TEST-15.md): The runbook restored before the new ensemble answered
-- [TEST-16](TEST-16.md): The drill tests required a header that a slow forward omitted
-- [TEST-17](TEST-17.md): The race run of the query package exceeded its timeout
-- [TEST-18](TEST-18.md): A restarted peer server found its port in use
-- [TEST-19](TEST-19.md): Drills and DDL tests timed out on a slow machine
-- [TEST-20](TEST-20.md): The simulator reported a catalog entry in flight as lost
-- [TEST-21](TEST-21.md): The simulated operator missed a replaced disk
-- [TEST-22](TEST-22.md): Two fault tests missed their set-up on a starved machine
-
-### Suspected faults
-
-- [LEAD-01](LEAD-01.md): Faults that were found after 9e569eb
-- [LEAD-08-login](LEAD-08-login.md): An open native connection kept a revoked login
-- [LEAD-09](LEAD-09.md): A stalled disk occupied ever more threads
-- [LEAD-10](LEAD-10.md): Recovery steps that restarted without end
-- [LEAD-12](LEAD-12.md): A backlog over many partitions merges slowly, but ends
-- [LEAD-14](LEAD-14.md): A drill fetched 2.62 times the bytes that were lacked
-- [LEAD-16](LEAD-16.md): The history check missed a broken build
-- [LEAD-19-pebble](LEAD-19-pebble.md): Pebble panicked when its disk failed at the open
-- [LEAD-20](LEAD-20.md): Three of 200,000 schedules failed after force flags
-- [LEAD-21](LEAD-21.md): A merge could include expired rows after a forced restore
-- [LEAD-23](LEAD-23.md): A snapshot made an intact disk look old

@@ -45,7 +45,7 @@ It also refused every backup with a moved token, which is every backup of old ro
 The command does not record new nodes: a mistyped host would then be a shard that cannot be removed. The shard's first node does, once all three answer.
 The file still decides any address that was not retired, so moves and clones work as before.
 
-A replacement turns an absent, intact disk into an empty one, which is the state of [LOSS-18](LOSS-18.md). The command therefore requires two verified replicas with every row.
+A replacement turns an absent, intact disk into an empty one, which is the state of [LOSS-18](bugs/LOSS-18.md). The command therefore requires two verified replicas with every row.
 The successor registers under its own key in etcd, because the old process knows nothing of it, and would supersede it.
 
 ## Measurements

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Four known issues had one cause: the registry was trusted more than it could prove ([LOSS-65](LOSS-65.md), [LOSS-20](LOSS-20.md), [LOSS-19](LOSS-19.md), [WRONG-101](WRONG-101.md)).
+Four known issues had one cause: the registry was trusted more than it could prove ([LOSS-65](bugs/LOSS-65.md), [LOSS-20](bugs/LOSS-20.md), [LOSS-19](bugs/LOSS-19.md), [WRONG-101](bugs/WRONG-101.md)).
 Each had been left open because its refusal also hits a harmless history. On real processes of 76083bc, copies of three data directories were started on other ports beside
 the original, on the same etcd. All three original nodes exited with code 3, and the clone's `TRUNCATE` succeeded under the original's keys.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The goroutine of a group renamed files, wrote its journal and looked up block IDs under the group's mutex ([HANG-40](HANG-40.md)). One stalled call
+The goroutine of a group renamed files, wrote its journal and looked up block IDs under the group's mutex ([HANG-40](bugs/HANG-40.md)). One stalled call
 stopped its ticks, so the replica answered no status and could not notice the stall and hand over. The file set's own mutex was held during renames too, and is taken under the group's.
 
 ## Options

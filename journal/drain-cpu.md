@@ -47,7 +47,7 @@ The profiles are of 20 million rows on a busy Zen 5, where everything takes up t
 | Not built | Reason |
 | --- | --- |
 | CBOR without reflection | All of it is about 12 ns. |
-| One journal sync | The second is about 8 ns, and [detects a damaged log](LOSS-21.md). |
+| One journal sync | The second is about 8 ns, and [detects a damaged log](bugs/LOSS-21.md). |
 | Decoding, verifying and merging without their copies | About 10 ns each, and a pass that replaces a copy still pays its cache misses. |
 | A third replica that fetches only merged parts | Estimated at a tenth. Every fresh row of a flood would have two copies, and the third replica could serve no current read. |
 

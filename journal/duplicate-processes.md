@@ -29,7 +29,7 @@ to remain the replica.
 
 ## What remains
 
-[WRONG-33](WRONG-33.md) has since fixed the first and the last of these.
+[WRONG-33](bugs/WRONG-33.md) has since fixed the first and the last of these.
 
 - The older process and one peer can confirm old reads while both are cut off from the newer process, the other peer and etcd.
   If one of the two reaches etcd, that ends at its next check: within 1.5 s up to ten shards, and 0.15 s for each shard above that.

@@ -3,7 +3,7 @@
 ## Problem
 
 etcd derives the cluster ID and the member IDs from the peer URLs and a token, which was the cluster's name. A member of an earlier ensemble that was paused,
-partitioned or remounted therefore joined the next one with an unrelated log ([HANG-45](HANG-45.md)). A random token had been rejected, because founders that choose differently never form a quorum.
+partitioned or remounted therefore joined the next one with an unrelated log ([HANG-45](bugs/HANG-45.md)). A random token had been rejected, because founders that choose differently never form a quorum.
 
 ## Design
 
@@ -13,7 +13,7 @@ partitioned or remounted therefore joined the next one with an unrelated log ([H
 | And for a snapshot? | The token is the file's SHA-256, because the members restore it without contact. Members with different files no longer form one ensemble with different keys. |
 | If two choose differently? | A member without a leader asks its peers twice a second. If a majority run other ensembles that list its address, its own can have no quorum. It sets its log aside, and continues as an empty member. |
 | An old member? | The same rule. Until it applies, etcd rejects its messages. |
-| A late member whose witness is down ([HANG-27](HANG-27.md))? | After 10 s, the member with a log founds a new ensemble from its own database, and the late one joins that. If the late one had in fact run and lost its disk, writes can be missing. The nodes handle that as any restore of a snapshot. |
+| A late member whose witness is down ([HANG-27](bugs/HANG-27.md))? | After 10 s, the member with a log founds a new ensemble from its own database, and the late one joins that. If the late one had in fact run and lost its disk, writes can be missing. The nodes handle that as any restore of a snapshot. |
 
 The objection to a random token had assumed that a founder keeps its log. One that never had a quorum has nothing to keep.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 An attempt has three IDs: of its values, of its bytes, and of its token with its bytes. A default such as `currentUser()`, or one that derives from `now()`, enters the first two. A retry in
-other bytes then shared no ID with it after the window ([WRONG-81](WRONG-81.md)), and a salvage could not derive one ([WRONG-98](WRONG-98.md)).
+other bytes then shared no ID with it after the window ([WRONG-81](bugs/WRONG-81.md)), and a salvage could not derive one ([WRONG-98](bugs/WRONG-98.md)).
 No retry that counts once in 76083bc may be doubled, even if its attempts reach both builds.
 
 ## Options

@@ -1,7 +1,7 @@
 # A forced restore publishes only what it can prove
 
 **Problem.** Seven known issues had one cause. After a force flag, the shard could not tell a harmless history from a harmful one, and assumed the harmless one:
-[WRONG-20](WRONG-20.md), [WRONG-30](WRONG-30.md), [WRONG-34](WRONG-34.md), [WRONG-61](WRONG-61.md), [WRONG-82](WRONG-82.md), [LOSS-31](LOSS-31.md) and [LOSS-49](LOSS-49.md).
+[WRONG-20](bugs/WRONG-20.md), [WRONG-30](bugs/WRONG-30.md), [WRONG-34](bugs/WRONG-34.md), [WRONG-61](bugs/WRONG-61.md), [WRONG-82](bugs/WRONG-82.md), [LOSS-31](bugs/LOSS-31.md) and [LOSS-49](bugs/LOSS-49.md).
 Each had an expected-failure test, and each earlier attempt at a refusal was dropped because it also hit the harmless history. This design accepts that.
 
 ## Unproven rows
@@ -62,7 +62,7 @@ history. Before this rule a replica that returned in time made the flag harmless
 
 ## Two attempts of 9e569eb in merged parts
 
-`--from-parts` first listed two attempts ([LOSS-55](LOSS-55.md)) only if their block ranges were disjoint. A record in a merged part has the range of the whole part, so an overlap proves nothing. Under a partition key
+`--from-parts` first listed two attempts ([LOSS-55](bugs/LOSS-55.md)) only if their block ranges were disjoint. A record in a merged part has the range of the whole part, so an overlap proves nothing. Under a partition key
 with a nondeterministic default it now lists every insert of several partitions that has neither an assignment hash nor digests. That includes single attempts and supplied keys, and costs one `--keep-unproven`.
 A first version also listed inserts with a random block ID, which have no digests in any release, but only one attempt.
 Under any other key both attempts have the same rows in each partition, so an overlap lists nothing. The key comes from the catalog's definition, which the inspection compiles only if it has found such a record.

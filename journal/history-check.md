@@ -118,7 +118,7 @@ Besides the unit tests, deliberately broken builds were run:
 | `--from-parts` adopts two parts of a partition | One disaster | 625 missing batches |
 | `--void-missing` also gives up older parts, which are not salvaged | One disaster | The shard does not recover. |
 | Part files are adopted without `--from-parts` | One disaster | 1 insert accepted before the command |
-| Two reports always suffice for a restore | One wrong `--assume-lost`, twice | None then. [LEAD-16](LEAD-16.md) has the reason, and the check now notices. |
+| Two reports always suffice for a restore | One wrong `--assume-lost`, twice | None then. [LEAD-16](bugs/LEAD-16.md) has the reason, and the check now notices. |
 | `FREEZE` omits a partition's last part | 15 s | 5 missing and 4 partial batches |
 | The TTL looks at a part's earliest row | 30 s | 40 missing batches |
 | The TTL voids parts, so that replicas salvage them | 40 s | 9 expired batches back |

@@ -1,6 +1,6 @@
 # The identity of an insert
 
-[WRONG-07](WRONG-07.md), [LOSS-11](LOSS-11.md) and [LOSS-12](LOSS-12.md) have since replaced the alias, the retry of a conflict and the clock.
+[WRONG-07](bugs/WRONG-07.md), [LOSS-11](bugs/LOSS-11.md) and [LOSS-12](bugs/LOSS-12.md) have since replaced the alias, the retry of a conflict and the clock.
 
 ## Problem
 

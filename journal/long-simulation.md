@@ -116,9 +116,9 @@ unadmitted disk of a new group for an intact one. It also rejected the quarantin
 
 ## 20,000 schedules on efb3204
 
-Two of the seeds from 960,000,000 end with `no convergence: no insert succeeds`, as they do on ae6e74a. The simulated operator caused both, which [TEST-08](TEST-08.md) has fixed.
+Two of the seeds from 960,000,000 end with `no convergence: no insert succeeds`, as they do on ae6e74a. The simulated operator caused both, which [TEST-08](bugs/TEST-08.md) has fixed.
 
 | Seed | Trace |
 | --- | --- |
-| 960005023 | A second forced generation gets a lower table version than a leaderless shard has logged. The simulator lacks the second comparison of `--abandon-ddl` ([TEST-04](TEST-04.md)). |
+| 960005023 | A second forced generation gets a lower table version than a leaderless shard has logged. The simulator lacks the second comparison of `--abandon-ddl` ([TEST-04](bugs/TEST-04.md)). |
 | 960011804 | After two forced restores the shard waits for r3, and says so. The simulated operator assumes r1 and r2 lost. |

@@ -3,7 +3,7 @@
 ## Problem
 
 A leader that ran for 5 ms in each 300 ms kept its group, because a peer counts as unreachable only after 400 ms. Four loaders fell from 20 to 6.0 and 6.1 inserts a second,
-with a median latency of 0.6 s. The same fault on a follower cost nothing. [HANG-39](HANG-39.md) is the same problem with a disk.
+with a median latency of 0.6 s. The same fault on a follower cost nothing. [HANG-39](bugs/HANG-39.md) is the same problem with a disk.
 
 ## Options
 

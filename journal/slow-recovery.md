@@ -50,4 +50,4 @@ Each rule has a scenario in `test/simulation/scenario_progress_test.go`, and a m
 | The same for one cluster, with fetches capped at 1 MiB/s | Leaders within 1.5 s, but they kept changing. Two things changed at once, and the capped rebuild was not run to its end. |
 
 A node with a stalled disk still sends heartbeats, so it is not treated as dead. A transfer of block IDs cannot resume, and the first fault returns
-if more than 64 MiB is logged during one. [LEAD-10](LEAD-10.md) has since fixed that and `--from-parts`, and [HANG-02](HANG-02.md) the stalled leader.
+if more than 64 MiB is logged during one. [LEAD-10](bugs/LEAD-10.md) has since fixed that and `--from-parts`, and [HANG-02](bugs/HANG-02.md) the stalled leader.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The SHA-256 digests of [LOSS-25](LOSS-25.md) took 223 ns for each row of a drain, of 2,650 in all servers, and building their input another 25. They cover
+The SHA-256 digests of [LOSS-25](bugs/LOSS-25.md) took 223 ns for each row of a drain, of 2,650 in all servers, and building their input another 25. They cover
 343 bytes of each row: the input, the values, and 16 bytes for each `LowCardinality` value.
 
 ## Options

@@ -9,12 +9,12 @@ ClickHouse here is the embedded 26.7, with `non_replicated_deduplication_window`
 
 | Case | Verdict | Reason | ClickHouse |
 | --- | --- | --- | --- |
-| [LOSS-18](LOSS-18.md), [WRONG-34](WRONG-34.md): two old disks and a wipe | Stands | In the test, the third replica is down from before the copy, so no disk has a trace of the later entries. A higher etcd revision also follows any other write. A refusal would stop every restart after a wipe. | Not run |
-| [LOSS-51](LOSS-51.md): an omitted `DEFAULT now()` has changed | Stands | A retry and a second event are the same bytes at the same time. | 2 rows. With `today()` unchanged, 1. |
+| [LOSS-18](bugs/LOSS-18.md), [WRONG-34](bugs/WRONG-34.md): two old disks and a wipe | Stands | In the test, the third replica is down from before the copy, so no disk has a trace of the later entries. A higher etcd revision also follows any other write. A refusal would stop every restart after a wipe. | Not run |
+| [LOSS-51](bugs/LOSS-51.md): an omitted `DEFAULT now()` has changed | Stands | A retry and a second event are the same bytes at the same time. | 2 rows. With `today()` unchanged, 1. |
 | LOSS-51: 17 drops of such columns; a salvage after the drop | **Does not stand** | The value is the same there. The cluster had forgotten the column, or did not look. Both are now refused: `TestDropOfVaryingDefaultWaitsForWindowAfterSixteen`, `TestSalvageHoldsInsertAfterDropOfVaryingDefault`. | 2 rows after one drop |
-| [WRONG-07](WRONG-07.md): encoded again after `DROP COLUMN` | Stands | `(1)` can repeat `(1, 7)` or have been `(1, 8)`. The stored hash covers the dropped value, so a refusal cannot be limited to rows that match. It would stop all inserts without a token for a window after each drop. | 2 rows; 1 without the drop |
-| [WRONG-86](WRONG-86.md): retries refused for a whole window | Stands, as a limit of the window | The argument holds for the shard, not for the cluster: the refusing node has seen the bytes, and a prototype used them. But that prototype refused new inserts after an overload, and a retry whose connection is refused leaves no trace anywhere. The promise ends with the window in either case. | 2 rows, after four retries with code 241 |
-| [LOSS-07](LOSS-07.md): values that 9e569eb merged | Stands | A part does not record whether a merge or a client supplied a value, and the source parts are deleted. | Does not apply |
+| [WRONG-07](bugs/WRONG-07.md): encoded again after `DROP COLUMN` | Stands | `(1)` can repeat `(1, 7)` or have been `(1, 8)`. The stored hash covers the dropped value, so a refusal cannot be limited to rows that match. It would stop all inserts without a token for a window after each drop. | 2 rows; 1 without the drop |
+| [WRONG-86](bugs/WRONG-86.md): retries refused for a whole window | Stands, as a limit of the window | The argument holds for the shard, not for the cluster: the refusing node has seen the bytes, and a prototype used them. But that prototype refused new inserts after an overload, and a retry whose connection is refused leaves no trace anywhere. The promise ends with the window in either case. | 2 rows, after four retries with code 241 |
+| [LOSS-07](bugs/LOSS-07.md): values that 9e569eb merged | Stands | A part does not record whether a merge or a client supplied a value, and the source parts are deleted. | Does not apply |
 
 ## Defects of a driver
 
@@ -23,12 +23,12 @@ The last call reported no error, and each control without the cut was exact. No 
 
 | Case | Verdict | Cause in the driver | ClickHouse |
 | --- | --- | --- | --- |
-| [LOSS-15](LOSS-15.md), [LOSS-36](LOSS-36.md) | Stands | `_raw_request` repeats after `ConnectionResetError`, and does not rewind the body. | 1,996,928 of 2,000,000 rows. Lodestone gives code 210 for that schedule. |
-| [LOSS-37](LOSS-37.md), [WRONG-35](WRONG-35.md) | Stands | The same repeat, with a whole body | 2 rows for 1. The same Lodestone node gives code 319. |
-| [WRONG-51](WRONG-51.md) | Stands | The end of the connection ends the headers, and an empty body is an empty result. | 0 of 20 rows |
-| [WRONG-42](WRONG-42.md) | Stands | `ResponseSource` raises a read error only if it has received no data. | 10 of 20 rows |
-| [LOSS-68](LOSS-68.md) | Stands | `Flush` passes the error of `closeQuery` to `release` and returns nil. It resets the block, so a second `Send` lacks those rows. | 1 of 4 rows in each |
-| [WRONG-97](WRONG-97.md) | Stands | `ExecContext` returns `driver.ErrBadConn` after it has sent the statement. | 2 rows for 1, with `INSERT ... SELECT` |
+| [LOSS-15](bugs/LOSS-15.md), [LOSS-36](bugs/LOSS-36.md) | Stands | `_raw_request` repeats after `ConnectionResetError`, and does not rewind the body. | 1,996,928 of 2,000,000 rows. Lodestone gives code 210 for that schedule. |
+| [LOSS-37](bugs/LOSS-37.md), [WRONG-35](bugs/WRONG-35.md) | Stands | The same repeat, with a whole body | 2 rows for 1. The same Lodestone node gives code 319. |
+| [WRONG-51](bugs/WRONG-51.md) | Stands | The end of the connection ends the headers, and an empty body is an empty result. | 0 of 20 rows |
+| [WRONG-42](bugs/WRONG-42.md) | Stands | `ResponseSource` raises a read error only if it has received no data. | 10 of 20 rows |
+| [LOSS-68](bugs/LOSS-68.md) | Stands | `Flush` passes the error of `closeQuery` to `release` and returns nil. It resets the block, so a second `Send` lacks those rows. | 1 of 4 rows in each |
+| [WRONG-97](bugs/WRONG-97.md) | Stands | `ExecContext` returns `driver.ErrBadConn` after it has sent the statement. | 2 rows for 1, with `INSERT ... SELECT` |
 
 **A wrong first attempt.** For LOSS-68, a cut after the flushed block had reached ClickHouse left all 4 rows, so that server keeps the blocks of an insert that fails. The loss needs a block that does not arrive.
 In Lodestone an insert is atomic, so any failure before the commit has that effect.

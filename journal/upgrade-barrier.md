@@ -3,7 +3,7 @@
 ## Problem
 
 Those records have no digest, user, skipped field or hash of their input. 76083bc computed their IDs again, down to the old batch boundaries of each reader, and still doubled some retries and
-discarded some distinct inserts ([LOSS-50](LOSS-50.md), [LOSS-54](LOSS-54.md), [LOSS-25](LOSS-25.md), [WRONG-14](WRONG-14.md), [WRONG-23](WRONG-23.md), [LOSS-16](LOSS-16.md)).
+discarded some distinct inserts ([LOSS-50](bugs/LOSS-50.md), [LOSS-54](bugs/LOSS-54.md), [LOSS-25](bugs/LOSS-25.md), [WRONG-14](bugs/WRONG-14.md), [WRONG-23](bugs/WRONG-23.md), [LOSS-16](bugs/LOSS-16.md)).
 
 ## Decision
 
@@ -26,7 +26,7 @@ A new disk gets that file too. It can then refuse a harmless insert in an unfina
 
 ## Rounded values under a token
 
-A token never expires, so no barrier helps with [LOSS-56](LOSS-56.md). If a dropped type can have rounded the values on either side, the node first looks the token up with a digest that no insert has. Only a
+A token never expires, so no barrier helps with [LOSS-56](bugs/LOSS-56.md). If a dropped type can have rounded the values on either side, the node first looks the token up with a digest that no insert has. Only a
 record without digests matches that, and the insert gets code 117. The leader needed no change.
 
 ## The summed digest of INSERT ... SELECT

@@ -6,10 +6,10 @@ The clock of a shard is exact only while one leader logs it. Four known issues g
 
 | Issue | Cause | Effect |
 | --- | --- | --- |
-| [LOSS-44](LOSS-44.md) | A crash loses the time since the last entry | A new insert is discarded |
-| [LOSS-30](LOSS-30.md) | Part files lack idle time and dropped inserts; a replay has the clock of the replay | The same |
-| [WRONG-87](WRONG-87.md) | Replays count as inserts | A retry is doubled |
-| [WRONG-53](WRONG-53.md) | A forced restore loses logged refusals | The same |
+| [LOSS-44](bugs/LOSS-44.md) | A crash loses the time since the last entry | A new insert is discarded |
+| [LOSS-30](bugs/LOSS-30.md) | Part files lack idle time and dropped inserts; a replay has the clock of the replay | The same |
+| [WRONG-87](bugs/WRONG-87.md) | Replays count as inserts | A retry is doubled |
+| [WRONG-53](bugs/WRONG-53.md) | A forced restore loses logged refusals | The same |
 
 Each has two histories with the same stored state, so only a refusal is right in both. It had been rejected for also hitting the harmless one.
 
@@ -55,4 +55,4 @@ A report's `HasInserts` was derived from the insert count, which a shard with on
 - The clock has whole seconds, and an outage lasts from when the leader notices it until it notices the end. The 0.5 s until the next storage probe are within that resolution.
 - An epoch that 76083bc has led logs only each sixtieth, so the bound for many short epochs does not hold for it.
 - An equal insert whose earlier rows are all dropped is written, whatever its age. In the uncertain span it inherits their origin, so a later load of a backup takes it for them.
-- [WRONG-86](WRONG-86.md) remains. The shard never saw those retries, so it has the history of a new, equal insert after the window. `docs/clients.md` has it.
+- [WRONG-86](bugs/WRONG-86.md) remains. The shard never saw those retries, so it has the history of a new, equal insert after the window. `docs/clients.md` has it.

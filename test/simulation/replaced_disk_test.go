@@ -2,7 +2,7 @@ package simulation
 
 import "testing"
 
-// The schedule ends with an intact disk on r2, while the newest journal names its former disk. See journal/TEST-12.md.
+// The schedule ends with an intact disk on r2, while the newest journal names its former disk. See journal/bugs/TEST-12.md.
 func TestOperatorAssumesReplacedDiskLost(t *testing.T) {
 	const seed = 970038707
 	if failure := newSchedule(seed).run(); failure != "" {

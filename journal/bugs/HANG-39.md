@@ -17,6 +17,6 @@ on disks that run one sync at a time:
 So the rule turned slow inserts into an outage, and was not kept. The leader knows nothing of the disk behind the cut link, and slow disks complete no election ([HANG-42](HANG-42.md)).
 A campaign timeout of up to 32 s ended one of those 12 outages. 
 
-**Fix.** [The rule for slow leaders](slow-leader.md), after HANG-42. All cases of the table now save inserts.
+**Fix.** [The rule for slow leaders](../slow-leader.md), after HANG-42. All cases of the table now save inserts.
 
 **Tests.** The scenarios `slow-leader-with-one-link` and `slow-disks-with-one-link`.

@@ -24,7 +24,7 @@
 | All keys are under `/lodestone/`. | Drill generators also use `/lodestone-drill/`. |
 | Nesting and Parquet files each had two limits. | Both apply: before and after expansion; of the format and of the node's memory. |
 | An upgrade cannot be undone, but has a way back. | That way restores copies, and gives up everything since. |
-| Date conversions and arithmetic with a constant skip data. | [Four kinds of condition](../docs/functions.md#conditions-that-skip-data) do not. Their answers are right, and the pruning was not built. |
+| Date conversions and arithmetic with a constant skip data. | [Four kinds of condition](../../docs/functions.md#conditions-that-skip-data) do not. Their answers are right, and the pruning was not built. |
 | Queries take a third of ClickHouse's time. | Only the project's own 20 do. On an outside set, 7db1556 took 1.5 times its time. |
 
 Most of the README's figures had no record of their build. They now name the commit that recorded them, from `git log -S`. None was measured again.

@@ -1,6 +1,6 @@
 # Recovery steps that restarted without end
 
-**Found by** the review in [slow-recovery.md](slow-recovery.md).
+**Found by** the review in [slow-recovery.md](../slow-recovery.md).
 
 **Symptom.** `--from-parts` with 30,000 parts at 8 Mbit/s failed on every attempt for 91 s. By the code, a transfer of block IDs restarted whenever 64 MiB were logged during it;
 that size was not reproduced.

@@ -13,7 +13,7 @@ equality of all other flags, so it chose `CastSyntax`. 9e569eb does not have tha
 - `convertWithMode` tests for the zero mode before it adds the version flags.
 
 **`date_time_input_format`** does not apply to a value that the input declares as a `String`. ClickHouse 26.7 also refuses `03/01/2027` in Parquet and `Native` with `best_effort_us`.
-It refuses `03.01.2027` too, which Lodestone reads as January 3, as it does without the setting. [Formats](../docs/formats.md#settings) states both rules.
+It refuses `03.01.2027` too, which Lodestone reads as January 3, as it does without the setting. [Formats](../../docs/formats.md#settings) states both rules.
 
 **Cost.** Files with such strings are refused again. Rows that were misread must be loaded again.
 

@@ -19,4 +19,4 @@ the zone of every `Date` and `Date32`. `TestExpectedFailureUnixTimestampOfFirstD
 
 **Failed attempt.** d52e9b9 ignored the zone in queries. Keys and defaults had to keep it, because saved rows depend on them. A filter on the expression of a partition key
 then selected other rows than `DROP PARTITION` with the same value, and the results for ordinary days changed silently. It was reverted, and the difference is
-[listed](../docs/functions.md#differences-from-clickhouse). `TestUnixTimestampOfDateAgreesInQueryAndTable` guards that agreement.
+[listed](../../docs/functions.md#differences-from-clickhouse). `TestUnixTimestampOfDateAgreesInQueryAndTable` guards that agreement.

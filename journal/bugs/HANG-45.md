@@ -24,7 +24,7 @@ It cannot wait for one, because the ordinary restart of two of three members wou
 The check also misses a member that has started in the new ensemble and returns with its old log, as after a remount, because the list has its client URLs. In an independent test, either all inserts
 stopped and `status` blamed the disks of the intact members, or the old keys replaced those of all three. Row counts were exact after "Ensemble lost" of the runbook. 
 
-**Second fix.** [Each ensemble has its own identity](ensemble-identity.md). Open are ensembles with equal tokens, and a retired coordinator whose successor is down.
+**Second fix.** [Each ensemble has its own identity](../ensemble-identity.md). Open are ensembles with equal tokens, and a retired coordinator whose successor is down.
 
 **Five that split.** Two old members were paused while three erased ones founded an ensemble, and one founder was killed before it had a log. On its return the old members
 barred its founding, and nobody had a majority. An empty member now completes a begun founding whose members, with the empty ones, are a majority without history.

@@ -1,6 +1,6 @@
 # HANG-01: a drain beside dashboards collapsed
 
-**Found by** [the drill as an ordinary client](ordinary-clients.md) on 120 nodes, and by an independent load test.
+**Found by** [the drill as an ordinary client](../ordinary-clients.md) on 120 nodes, and by an independent load test.
 
 ## Reproduction
 

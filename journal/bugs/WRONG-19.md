@@ -1,6 +1,6 @@
 # IN with another type, <=>, and small differences of functions
 
-**Found by** an independent test of the queries, against ClickHouse 26.7. Five cases were left by [an earlier comparison](sql-conformance.md).
+**Found by** an independent test of the queries, against ClickHouse 26.7. Five cases were left by [an earlier comparison](../sql-conformance.md).
 
 | Case | Cause | Outcome |
 | --- | --- | --- |

@@ -11,7 +11,7 @@ Beside two running founders, the third joins in 0.1 s instead of 4.7, and the en
 
 **No safe rule lets it join either founder.** Let A and B be the founders, and suppose that an empty C may join either one alone. B stops, C joins A, and they commit
 writes. Then C loses its disk, A stops and B starts. B and C are in the same states as if C had never run, so they form a quorum without those writes.
-At most one founder can therefore suffice. If that one has stopped, the other now [founds a new ensemble from its keys](ensemble-identity.md), in which a lack of writes is the rollback that the nodes already handle. With five coordinators that needs two late ones.
+At most one founder can therefore suffice. If that one has stopped, the other now [founds a new ensemble from its keys](../ensemble-identity.md), in which a lack of writes is the rollback that the nodes already handle. With five coordinators that needs two late ones.
 
 **Cost.** The witness learns of the start from the member's first log entry, not before its first vote. The sequence above is thus still possible if the witness stops during
 that first start, and returns only after the member has lost its disk and while the other peer is down. That is from reading, and was not reproduced.

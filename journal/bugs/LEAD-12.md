@@ -16,6 +16,6 @@ All replicas had one part in each partition after 386 s, and the row count was r
 merge workers' CPU time. The lookups, which open every part, took over 40% of the node's, and a quarter of them exceeded their 15 s.
 
 **Decision.** Merges advanced beside the queries, and each makes the next one cheaper. The product is unchanged, and the README lists the time as a limit.
-[A sorted queue](unreleased/many-partitions.md) would remove it.
+[A sorted queue](../unreleased/many-partitions.md) would remove it.
 
 **Not tried.** Queries until the end, and thousands of failing merges: `forgetFailures` searches the pending merges for each of those.

@@ -8,6 +8,6 @@ A lagging peer that began to answer just after that check supplied the removed o
 
 **Fix.** The coordinator compares etcd's ID with the one that it has added. If they differ, it stops etcd, deletes the new log, and joins again, in at most five attempts.
 
-**Cost.** None in an ordinary join. A crash between that start and the deletion leaves a log with the removed ID. [Erase the directory](../docs/runbook.md#one-coordinator-lost) then.
+**Cost.** None in an ordinary join. A crash between that start and the deletion leaves a log with the removed ID. [Erase the directory](../../docs/runbook.md#one-coordinator-lost) then.
 
 **Test.** `TestJoiningCoordinatorIgnoresOutdatedMemberList`.
