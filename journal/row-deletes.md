@@ -47,15 +47,24 @@ A projection's cached states are keyed by the parts that they cover. The key now
 
 ## Measurements
 
-`go run ./bench delete --rows 30000000 --repeats 1` erases a user with one row in each of 7 parts, so every part is rewritten. The three replicas shared three
-cores of a busy machine, with the data on tmpfs, so only the CPU times compare well.
+`go run ./bench delete --repeats 2` erases users with one row in each of the 7 parts of 100 million rows, so every part is rewritten. One run on an idle machine with
+32 cores, with the default memory. The three replicas had eight threads each, and shared one disk.
 
-| | Lodestone | ClickHouse, one copy |
+| | Lodestone, three copies | ClickHouse 26.7, one copy |
 | --- | ---: | ---: |
-| Until the rows are hidden, s | 0.03 | 0.46 |
-| Until they have left the disks, s | 16.6 | 11.6 |
-| CPU-seconds for one copy | 6.3 | 32.2 |
-| A scan before, while the rows are only hidden, and afterwards, ms | 100, 249, 107 | 897, 1,151, 1,100 |
+| Until the rows are hidden, s | 0.03, 0.03 | 0.18, 0.17 |
+| Until they have left the disks, s | 16.8, 12.6 | 10.7, 9.2 |
+| CPU-seconds for one copy | 23, 14 | 72, 64 |
+| A scan before, while the rows are only hidden, and afterwards, ms | 73, 140, 79 | 279, 289, 268 |
+
+| Serial inserts of 10,000 rows | Median, ms | Slowest, ms | Largest heap of a node, MiB |
+| --- | ---: | ---: | ---: |
+| Alone | 15 | 29 | 1,032 |
+| During an erasure | **186** | **2,222** | 1,062 |
+
+A rewrite yields the CPU to inserts, but nothing limits its writes: up to 12 GB in 14 s here. That is the likely cause, because with 30 million rows on tmpfs the slowest insert took 60 ms.
+
+The drill (`--reference --pin --parts 300`, three alternating runs) is no slower: 1.53, 1.32 and 1.19 CPU-seconds per million rows before the commit of `DELETE`, and 1.27, 1.11 and 1.15 with it.
 
 Each of 50 deletes added 640 bytes to the log of the catalog, which is never compacted: 230 KB a year for a nightly one.
 
