@@ -50,6 +50,12 @@ func checkTTLSettings(values map[string]string) error {
 	return nil
 }
 
+// isIgnoredTTLSetting reports whether the setting name is ttl_only_drop_parts = 0 in a table that expires no single rows.
+// checkRowExpiry would refuse a copy of such a table that kept it.
+func isIgnoredTTLSetting(table *schema.Table, name string) bool {
+	return name == "ttl_only_drop_parts" && !DropsOnlyWholeParts(table) && !table.ExpiresRows
+}
+
 // checkRowExpiry refuses a new table that asks for the expiry of single rows before the catalog can record it.
 func (p *planner) checkRowExpiry(table *schema.Table) error {
 	if _, isSet := table.Settings["ttl_only_drop_parts"]; !isSet || DropsOnlyWholeParts(table) {

@@ -134,7 +134,7 @@ func FormatEngine(table *schema.Table, separator string) string {
 	var assignments []string
 	for _, name := range slices.Sorted(maps.Keys(table.Settings)) {
 		value := table.Settings[name]
-		if checkTableSettings(map[string]string{name: value}) != nil {
+		if checkTableSettings(map[string]string{name: value}) != nil || isIgnoredTTLSetting(table, name) {
 			continue // Format version 1 stored it without any effect, and CREATE TABLE refuses it.
 		}
 		if _, err := strconv.ParseUint(value, 10, 64); err != nil {
