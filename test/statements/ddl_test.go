@@ -129,7 +129,7 @@ func testModifyTTL(t *testing.T, cluster *clustertest.Cluster) {
 // Each partition is one part that lacks the column of the TTL. Only partition 1 has neither a zero nor a future value.
 func testTTLOnAddedColumn(t *testing.T, cluster *clustertest.Cluster) {
 	node := cluster.Nodes[0]
-	node.Query(t, "CREATE TABLE late_ttl (id UInt8, text String) PARTITION BY id ORDER BY text")
+	node.Query(t, "CREATE TABLE late_ttl (id UInt8, text String) PARTITION BY id ORDER BY text SETTINGS ttl_only_drop_parts = 1")
 	node.Query(t, "INSERT INTO late_ttl VALUES (1, '2020-01-01'), (2, ''), (3, ''), (3, '2020-01-01'), (4, '2020-01-01'), (4, '2100-01-01')")
 	node.Query(t, "ALTER TABLE late_ttl ADD COLUMN day Date MATERIALIZED toDateOrZero(text), MODIFY TTL day")
 	node.WaitForResult(t, "SELECT min(id), count() FROM late_ttl", "2\t5")
