@@ -54,7 +54,7 @@ type processFacts struct {
 	applied       *history
 	// The state of the registry at the last read of all keys.
 	readDamage     registryDamage
-	hasReadPartial bool
+	partialImage   *registry.Image // Nil unless the checkpoint was partial.
 	readFaultCount int
 	readHistory    *history // Nil if the registry was invalid, or before the first --from-parts.
 }
@@ -94,9 +94,12 @@ func (o *oracle) observeCommand(command *replication.RestoreCommand) {
 
 func (o *oracle) observeFullRead(p *process) {
 	p.readDamage, p.readFaultCount = o.registry.damage, o.registry.faultCount
-	p.readHistory, p.hasReadPartial = nil, o.limits.MaxEagerCheckpointBytes > 0 && o.readImage().Head.IsPartial
-	if p.hasReadPartial {
-		o.recordCoverage("partial checkpoint read")
+	p.readHistory, p.partialImage = nil, nil
+	if o.limits.MaxEagerCheckpointBytes > 0 {
+		if image := o.readImage(); image.Problem == nil && image.Head.IsPartial {
+			p.partialImage = image
+			o.recordCoverage("partial checkpoint read")
+		}
 	}
 	if o.flags.FromParts {
 		if image := o.readImage(); image.Problem == nil && !image.Head.IsPartial {
@@ -144,15 +147,25 @@ func (o *oracle) createHistory(p *process, entry *manifest.Entry) *history {
 		h.registryHistory = p.readHistory
 	}
 	h.isBeforeStart = !o.catalog.committed.tables[o.shard-1].IsStarted
-	// A partial checkpoint cannot replace the journals that an operator's flag gives up. Without a flag it permits no loss.
 	damage := p.readDamage
-	if entry.EpochStart != nil && p.hasReadPartial && (entry.EpochStart.AssumedLost != 0 || parent.entry == nil && parent.getIndex() > 0) {
+	if entry.EpochStart != nil && p.partialImage != nil && o.mayGiveUpPartialRegistry(h, p.partialImage) {
 		damage.isVisible = true
 	}
 	if entry.EpochStart != nil && o.mayLoseEntries(h, damage) {
 		h.forkIndex = index
 	}
 	return h
+}
+
+// mayGiveUpPartialRegistry reports whether start may treat image as damaged. That needs an operator's flag, and
+// that the log of image does not continue the adopted journal.
+func (o *oracle) mayGiveUpPartialRegistry(start *history, image *registry.Image) bool {
+	if start.parent.entry == nil && start.parent.getIndex() > 0 { // The history was derived from part files.
+		return true
+	}
+	head, adopted := o.positions[image.Head.Last.Position], start.parent
+	isContinued := adopted.getIndex() >= image.Base.Position.Index && head.contains(adopted)
+	return start.entry.EpochStart.AssumedLost != 0 && !isContinued
 }
 
 // mayLoseEntries is the fault model. It reports whether the epoch that start begins may lack committed entries.

@@ -10,6 +10,7 @@ import (
 var partialCheckpointScenarios = []scenario{
 	{name: "failover-with-partial-checkpoint", adjustLimits: usePartialCheckpoints, run: runFailoverWithPartialCheckpoint},
 	{name: "partial-checkpoint-and-lost-holders", adjustLimits: usePartialCheckpoints, run: runPartialCheckpointAndLostHolders},
+	{name: "partial-checkpoint-and-old-disks", adjustLimits: usePartialCheckpoints, run: runPartialCheckpointAndOldDisks},
 }
 
 func usePartialCheckpoints(limits *replication.Limits) { limits.MaxEagerCheckpointBytes = 1 }
@@ -68,4 +69,51 @@ func runPartialCheckpointAndLostHolders(s *script, r1, r2, r3 *node) {
 	r3.start()
 	s.checkNoLeader()
 	s.assumeLost(r3, r2, r1)
+}
+
+// r1 and r2 return on copies from before the restore, which their records do not show. The newest journal is that of r3, and ends
+// with an abandoned epoch start. Only the log of the registry has the saved insert, so three voters must not suffice.
+func runPartialCheckpointAndOldDisks(s *script, r1, r2, r3 *node) {
+	s.saveNew("3")
+	staging, fetches := s.holdSteps(stagingStep, r2), s.holdSteps(fetchStep, r2)
+	s.saveNew("3")
+	s.runFor(time.Second)
+	staging.stop()
+	s.isolate(r1)
+	campaigns := s.holdCampaigns(r2)
+	publication := s.holdPublication(r3)
+	s.waitForStep(publication)
+	s.isolate(r3)
+	s.setLink(r1, r2, true)
+	publication.release()
+	s.runFor(deliveryTime)
+	r3.crash()
+	campaigns.release()
+	campaigns = s.holdCampaigns(r2)
+
+	s.checkpointDelay = time.Hour
+	s.wipeRegistry("")
+	publication = s.holdPublication(r1)
+	s.connectAll()
+	s.waitForStep(publication)
+	oldDisks := []*disk{r1.disk.copyAsOld(), r2.disk.copyAsOld()}
+	// The fetch changes the record of r2 before the epoch start is committed, and the next update is 2 s later.
+	syncs := s.holdSteps(journalSyncStep, r1)
+	publication.release()
+	campaigns.release()
+	fetches.release()
+	s.runFor(500 * time.Millisecond)
+	syncs.release()
+	s.waitForLeader(r1)
+	s.saveNew("3")
+	r1.crash()
+	currentDisk := r1.disk
+	s.stopWithDisk(r1, oldDisks[0])
+	s.stopWithDisk(r2, oldDisks[1])
+	s.checkpointDelay = 0
+	for _, n := range s.nodes {
+		n.start()
+	}
+	s.checkNoLeader()
+	s.restartWithDisk(r1, currentDisk)
 }

@@ -193,6 +193,9 @@ var mutations = []mutation{
 	{"partial-needs-journal", "partial-checkpoint-and-lost-holders", noLeader, []edit{{
 		"protocol/replication/partial_checkpoint.go", "|| e.Image.HasPosition(newest.Adopted)", "|| true",
 	}}},
+	{"partial-shows-old-disk", "partial-checkpoint-and-old-disks", "is final", []edit{{
+		"protocol/replication/partial_checkpoint.go", "newest.Adopted.Compare(committed) < 0", "false",
+	}}},
 	{"partial-is-completed", "failover-with-partial-checkpoint", "has not finished writing", []edit{{
 		"protocol/registry/writer.go", "(w.IsPartial() || w.countLogBytes", "(w.countLogBytes",
 	}}},

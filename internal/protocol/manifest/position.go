@@ -52,6 +52,9 @@ func NextEpoch(highestSeen Epoch, wallClock time.Time, replica int, nonce uint64
 // GetCounter returns the counter of the epoch.
 func (e Epoch) GetCounter() int64 { return int64(e >> counterShift) }
 
+// GetReplica returns the index of the replica that leads the epoch.
+func (e Epoch) GetReplica() int { return int(e%(1<<counterShift)>>nonceBits) % topology.ReplicaCount }
+
 func (e Epoch) String() string { return fmt.Sprintf("%x", uint64(e)) }
 
 // Position identifies an entry. A leader proposes at most one entry for a position, so two logs that

@@ -1,7 +1,10 @@
 package replication
 
 import (
+	"maps"
+
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 )
 
@@ -39,8 +42,19 @@ func (e *Evidence) maskPartialRegistry() *registry.Image {
 	if e.Image.Problem != nil || !e.Image.Head.IsPartial {
 		return e.Image
 	}
-	if newest := e.findNewestHistory(); newest.RegistryProblem != "" || e.Image.HasPosition(newest.Adopted) {
+	newest := e.findNewestHistory()
+	if newest.RegistryProblem != "" || e.Image.HasPosition(newest.Adopted) {
 		return e.Image
 	}
-	return &registry.Image{Records: e.Image.Records, Problem: registry.ErrPartial}
+	committed := e.Image.Base.Position
+	if epoch := getCommittedEpoch(e.Image); epoch > committed.Epoch {
+		committed = manifest.Position{Epoch: epoch}
+	}
+	records := maps.Clone(e.Image.Records)
+	// The records are updated lazily, so they can miss that every journal lacks a committed entry. The last leader
+	// has adopted that entry. Its disk therefore counts as old, and three voters cannot give the entry up without a flag.
+	if newest.Adopted.Compare(committed) < 0 {
+		records[e.Names[e.Image.Head.Last.Position.Epoch.GetReplica()]] = registry.ReplicaRecord{Applied: committed}
+	}
+	return &registry.Image{Records: records, Problem: registry.ErrPartial}
 }
