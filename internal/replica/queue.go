@@ -134,7 +134,8 @@ func (h *Host) CheckHead(ctx context.Context, group manifest.GroupID) error {
 	if err != nil {
 		return err
 	}
-	return registry.CheckHeadStamp(heads[0])
+	_, err = registry.DecodeStampedHead(heads[0])
+	return err
 }
 
 // acquireRejectedPartitions is acquirePartitions for part.ReadOptions.SelectsRejected.

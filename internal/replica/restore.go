@@ -150,6 +150,9 @@ func (r *restoreRun) waitForReconciliation(ctx context.Context) (*shard.RestoreR
 			comparedAt = time.Now()
 		case progress.InsertRefusal != "" && (stalled > stallTimeout || progress.IsCatalogUnavailable && stalled > blockedTimeout):
 			return r.createResponse(ctx, progress, errcode.TableIsReadOnly, "the registry is current, but "+progress.InsertRefusal), nil
+		case stalled > stallTimeout && progress.PendingCheckpointBytes > 0:
+			return r.createResponse(ctx, progress, errcode.Unfinished, fmt.Sprintf(
+				"writes have resumed, but the registry still lacks %d bytes of its checkpoint", progress.PendingCheckpointBytes)), nil
 		case stalled > stallTimeout:
 			return r.createResponse(ctx, progress, errcode.Unfinished, fmt.Sprintf(
 				"writes have resumed, but the replicas are still reconciling, and %d parts have one copy: %s",

@@ -172,9 +172,11 @@ func (h *Host) CheckStamps(ctx context.Context, statuses []shard.GroupStatus) er
 		}
 	}
 	heads, err := h.registry.ReadHeads(ctx, groups)
-	for index, head := range heads {
-		if problem := registry.CheckHeadStamp(head); problem != nil {
+	for index, stored := range heads {
+		if head, problem := registry.DecodeStampedHead(stored); problem != nil {
 			leaders[index].StampProblem = problem.Error()
+		} else if head.IsPartial { // The registry cannot replace the journals yet.
+			leaders[index].StampProblem = registry.ErrPartial.Error()
 		}
 	}
 	return err

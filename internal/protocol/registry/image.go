@@ -84,19 +84,18 @@ func ReadImage(result Result) *Image {
 	return image
 }
 
-// CheckHeadStamp returns why stored, the value of HeadKey, is not the last that a leader wrote, or nil.
-func CheckHeadStamp(stored StampedValue) error {
+// DecodeStampedHead decodes stored, the value of HeadKey. It fails unless that is the last that a leader wrote.
+func DecodeStampedHead(stored StampedValue) (head Head, err error) {
 	if stored.Stamp.CreateRevision == 0 {
-		return ErrMissing
+		return Head{}, ErrMissing
 	}
-	var head Head
 	if err := manifest.DecodeValue(stored.Value, &head); err != nil {
-		return fmt.Errorf("the registry's head is unreadable: %w", err)
+		return Head{}, fmt.Errorf("the registry's head is unreadable: %w", err)
 	}
 	if !head.Stamp.Matches(stored.Stamp) {
-		return ErrRestored
+		return Head{}, ErrRestored
 	}
-	return nil
+	return head, nil
 }
 
 // ConfirmsPosition reports whether the registry contains position, and no other epoch has claimed it since.
