@@ -42,3 +42,32 @@ The leader completes it in steps between its appends, at the same rate. A succes
 
 Of 6,000 schedules in which every checkpoint starts as partial, 14 lost entries that an untouched registry would have kept. That is the cost above. The oracle now permits it only in an epoch
 with `--assume-lost` or from part files that has read a partial registry, and 8,000 schedules pass.
+
+## Independent review
+
+**Verdict.** The design stands after two fixes. The oracle's allowance hid no loss, but one loss lay outside it.
+
+Without the allowance, 19 of the first 6,000 seeds fail. In each, the history is derived from part files: all three journals are lost, and the operator gives `--from-parts`.
+None needs the allowance for `--assume-lost` alone. A partial checkpoint replaces only a registry that was damaged or stale. 67d36b3c would still be writing
+its checkpoint at that time, and would need the same flags. It would not have acknowledged the inserts of that interval, whose rows are on two disks like any others.
+
+| Finding | Change |
+| --- | --- |
+| **A loss without a flag.** Two replicas return on copies from just before the restore, and the third on a journal that ends with an abandoned epoch start. The registry counted as wiped, and its records were up to 2 s old. Three voters then dropped a saved insert that its log had. With a whole checkpoint the group waits. No random schedule reached it. | If a partial registry shows a commit that every journal lacks, its last leader's disk counts as old. The scenario is `partial-checkpoint-and-old-disks`. Writing the records with every append would cost etcd bytes during the restore. |
+| `lodestone status` ignored a partial checkpoint, and an automatic restore has no command to wait for. | It is `DEGRADED` until the checkpoint is whole. |
+| The allowance covered `--assume-lost` even if the partial log continued the adopted journal. | It no longer does. |
+| A command that stalled at the checkpoint reported "0 parts have one copy". | It names the bytes that the checkpoint lacks. |
+
+P1, P2, P3 and P5 are unchanged. P4 is narrower: "one journal or the registry must survive" now needs a registry with a whole checkpoint. Until then `--from-parts` cannot tell
+whether files are missing, and `--assume-lost` can fork the group where the registry would have kept every entry. `restore --dry-run` still counts a partial registry as intact.
+
+| Run, with the fixes | Result |
+| --- | --- |
+| `TestSchedules`, 20,000 seeds from 280500000. It has no partial checkpoints. | Passed |
+| `TestPartialCheckpointSchedules`, 20,000 seeds from 280600000 | Passed |
+| The same with 8 s between the steps and eight profiles that damage journals, 12,000 seeds from 280700000 | Passed |
+| Real processes, one shard, a build that holds the steps: kills of the leader, of all nodes and of etcd; a second wipe; two rollbacks to a partial snapshot; one and two empty disks; two old disks; two and three lost journals; a damaged log key and chunk; DDL; `status`; the dry run; `manual` mode | Every replica had exactly the saved rows. |
+| That build beside 76083bc, with two wipes after each node's upgrade | No checkpoint was partial before finalization. Exact rows. |
+| Real processes, unchanged build, 16 shards, one with over 30,000 parts: a kill of the leader, a kill of all three and a second wipe, three times each while the checkpoint was partial | Every row matched on each replica. |
+
+Two cases first timed out, because the test had wiped the catalog's key too, and stopped or erased nodes before its repair. That is the documented wait for the catalog. The test now waits for the repair.
