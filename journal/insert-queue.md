@@ -44,9 +44,13 @@ reached 300 parts, from which a leader spaces its batches. Such a leader now rep
 Deliveries were first paced as a backfill. After one short bypass on 120 machines, queries then took 4 to 11 s for half a minute. A backlog of up to
 256 MiB in one shard is now paced as live inserts are.
 
+**Wrong guess: a probe after 250 ms is rare.** With 999 nodes on 120 machines the median insert took longer than that. The probes doubled the connections of a node, the median rose from 269 to 469 ms,
+and a wipe was current after 136 s in place of 61. The first probe now waits for three times the median of the other shards. A frozen shard is therefore noticed later in a busy cluster.
+
 ## What the simulator and the tests found
 
 - An attempt that the node had abandoned could reserve again after a `DROP PARTITION`, and return the dropped rows. It now ends with its ticket.
+- An abandoned attempt counted as refused, although its batch could still commit. A forward that then found those rows called a new insert a duplicate. The drill with 999 nodes found it.
 - A shard that waits for a replica with unique rows answered as one with a damaged registry does, and was not bypassed. Its refusal now tells them apart.
 
 ## What is weaker than without a queue

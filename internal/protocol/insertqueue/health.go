@@ -51,6 +51,8 @@ const (
 	minSlowLatency = 100 * time.Millisecond
 	streakLength   = 4
 	slowFactor     = 6
+	// A wait is unusual from unusualWaitFactor times the median of the other shards, which needs minWaitSampleCount inserts.
+	unusualWaitFactor, minWaitSampleCount = 3, 1
 	// A suspect shard is slow if one connection to a usual shard saves connectionRateFactor times as many rows as all connections to it,
 	// or if another shard has lately saved peakRateFactor times as many. The present rate of that shard follows the slowest.
 	connectionRateFactor, peakRateFactor = 2, 8
@@ -108,8 +110,16 @@ func (l *Latencies) IsStalled(now time.Time, shard int, waitTime time.Duration, 
 }
 
 func (l *Latencies) exceedsOthers(now time.Time, shard int, latency time.Duration) bool {
-	median := l.computeMedian(now, shard, func(s sample) float64 { return float64(max(s.latency, 1)) })
+	median := l.computeMedian(now, shard, minSampleCount, getLatency)
 	return median > 0 && float64(latency) >= slowFactor*median
+}
+
+func getLatency(s sample) float64 { return float64(max(s.latency, 1)) }
+
+// GetUnusualWait returns the wait for shard below which nothing needs a probe, or 0 without recent inserts. In a cluster that is
+// busy everywhere, probes at a fixed time would accompany every insert, and add connections to all replicas of its shard.
+func (l *Latencies) GetUnusualWait(now time.Time, shard int) time.Duration {
+	return time.Duration(unusualWaitFactor * l.computeMedian(now, shard, minWaitSampleCount, getLatency))
 }
 
 // GetMinThroughput returns a rate in rows per second below which a suspect shard is slow.
@@ -117,7 +127,7 @@ func (l *Latencies) exceedsOthers(now time.Time, shard int, latency time.Duratio
 // Loaders that send in order collect at the weakest shard of a saturated cluster, so its latency is always high. It saves as many
 // rows as the others, and would have to take the queued ones too.
 func (l *Latencies) GetMinThroughput(now time.Time, shard int) float64 {
-	return l.computeMedian(now, shard, func(s sample) float64 { return s.rowsPerSecond }) / connectionRateFactor
+	return l.computeMedian(now, shard, minSampleCount, func(s sample) float64 { return s.rowsPerSecond }) / connectionRateFactor
 }
 
 // IsSlow reports whether a suspect shard, whose replicas have given answers, is slow. otherAnswers are those of another shard.
@@ -128,15 +138,15 @@ func IsSlow(answers, otherAnswers []Answer, minThroughput float64) bool {
 	return Assess(answers) == Available && !slices.ContainsFunc(answers, func(a Answer) bool { return float64(a.RowsPerSecond) >= minThroughput })
 }
 
-// computeMedian returns that of the shards other than excluded, or 0 if they have too few recent inserts.
-func (l *Latencies) computeMedian(now time.Time, excluded int, getValue func(sample) float64) float64 {
+// computeMedian returns that of the shards other than excluded, or 0 if they have fewer than minCount recent inserts.
+func (l *Latencies) computeMedian(now time.Time, excluded, minCount int, getValue func(sample) float64) float64 {
 	values := make([]float64, 0, sampleCount)
 	for _, s := range l.samples {
 		if s.shard != 0 && s.shard != excluded && now.Sub(s.endedAt) < sampleLifetime {
 			values = append(values, getValue(s))
 		}
 	}
-	if len(values) < minSampleCount {
+	if len(values) < minCount {
 		return 0
 	}
 	slices.Sort(values)

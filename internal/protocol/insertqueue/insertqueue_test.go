@@ -85,6 +85,19 @@ func TestOnlyRelativeSlownessCounts(t *testing.T) {
 	}
 }
 
+func TestUnusualWaitFollowsOtherShards(t *testing.T) {
+	var latencies Latencies
+	now := time.Unix(0, 0)
+	latencies.Record(now, 1, 400*time.Millisecond, 1, 1)
+	latencies.Record(now, 2, time.Minute, 1, 1)
+	if actual := latencies.GetUnusualWait(now, 2); actual != 1200*time.Millisecond {
+		t.Errorf("unusual wait %v, expected 1.2s", actual)
+	}
+	if actual := latencies.GetUnusualWait(now.Add(sampleLifetime), 2); actual != 0 {
+		t.Errorf("unusual wait %v with expired samples, expected 0", actual)
+	}
+}
+
 func TestLargeInsertIsNoStall(t *testing.T) {
 	var latencies Latencies
 	now := time.Unix(0, 0)

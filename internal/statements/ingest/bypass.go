@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// A shard is probed after each watchInterval for which an insert waits for it. Its replicas have probeTimeout to answer.
+	// A shard is probed after each watchInterval for which an insert waits unusually long for it. Its replicas have probeTimeout to answer.
 	watchInterval = 250 * time.Millisecond
 	probeTimeout  = 500 * time.Millisecond
 	// bypassIdleTimeout ends a bypass that no insert uses.
@@ -75,6 +75,16 @@ func (m *shardMonitor) checkSuspect(l *lane, shardNumber int, isSuspect func(*in
 		return 0
 	}
 	return m.latencies[l].GetMinThroughput(time.Now(), shardNumber)
+}
+
+// getProbeDelay returns how long an insert of l waits for a shard before the first probe.
+func (m *shardMonitor) getProbeDelay(l *lane, shardNumber int) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.latencies[l] == nil {
+		return watchInterval
+	}
+	return max(watchInterval, m.latencies[l].GetUnusualWait(time.Now(), shardNumber))
 }
 
 func (m *shardMonitor) getGroup(shardNumber int) manifest.GroupID {

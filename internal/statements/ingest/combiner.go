@@ -174,7 +174,9 @@ func (c *combiner) submit(request *commitRequest) outcome {
 		return outcome{err: err}
 	}
 	if errors.Is(context.Cause(request.ctx), errBypassed) {
-		request.abandon()
+		if mayBeSaved := request.abandon(); mayBeSaved {
+			return outcome{err: errcode.New(errcode.UnknownStatusOfInsert, "the insert may have been saved: %v", errBypassed)}
+		}
 		return outcome{err: errBypassed}
 	}
 	<-request.done

@@ -60,6 +60,23 @@ func (f *combinerFixture) expectBatch(t *testing.T, expected ...byte) {
 	}
 }
 
+func TestBypassedRequestIsUnknownOnceItsRowsAreSelected(t *testing.T) {
+	for isSelected, expected := range map[bool]string{false: "refused", true: "unknown"} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newCombinerFixture(1)
+			defer close(f.finish)
+			ctx, cancel := context.WithCancelCause(t.Context())
+			request := &commitRequest{ctx: ctx, Request: insertid.Request{Table: &schema.Table{}}, lane: &f.lane, isSelected: isSelected}
+			go func() { f.outcomes <- f.submit(request) }()
+			f.expectBatch(t, 0)
+			cancel(errBypassed)
+			if actual := (<-f.outcomes).String(); actual != expected {
+				t.Errorf("isSelected %v: outcome %s, expected %s", isSelected, actual, expected)
+			}
+		})
+	}
+}
+
 func TestCombinerGroupsConcurrentInserts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newCombinerFixture(4)

@@ -47,7 +47,7 @@ func (i *Insert) WatchShard(ctx context.Context, shardNumber int) (_ context.Con
 	sizeBytes, isHome := max(i.admission.receivedBytes, i.admission.bufferedBytes/expansionFactor), shardNumber == i.getKnownShard()
 	ctx, cancel := context.WithCancelCause(ctx)
 	unregister := context.AfterFunc(monitor.getDirectContext(shardNumber), func() { cancel(errBypassed) })
-	timer := time.AfterFunc(watchInterval, func() {
+	timer := time.AfterFunc(monitor.getProbeDelay(insertLane, shardNumber), func() {
 		for isWaiting := true; isWaiting; isWaiting = wait.Sleep(ctx, watchInterval) {
 			monitor.examineShard(shardNumber, shardCount, monitor.checkSuspect(insertLane, shardNumber, func(latencies *insertqueue.Latencies) bool {
 				return latencies.IsStalled(time.Now(), shardNumber, time.Since(startTime), sizeBytes)
