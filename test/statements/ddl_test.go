@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ClickHouse/clickhouse-go/v2"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
@@ -274,6 +275,16 @@ func TestCatalogSurvivesRestartWithoutRegistry(t *testing.T) {
 	expectError(t, node, "SELECT 1 FROM ads.absent", errcode.TableIsReadOnly, "the catalog is unavailable")
 	expectError(t, node, "SELECT absent FROM ads.events", errcode.TableIsReadOnly, "the catalog is unavailable")
 	expectError(t, node, "INSERT INTO ads.events (absent) VALUES (1)", errcode.TableIsReadOnly, "the catalog is unavailable")
+	// A native insert without a column list confirms the columns by a query, which is no process of its own.
+	connection, err := clickhouse.Open(&clickhouse.Options{Addr: []string{node.NativeAddress}})
+	require.NoError(t, err)
+	defer connection.Close()
+	var exception *clickhouse.Exception
+	if batch, err := connection.PrepareBatch(t.Context(), "INSERT INTO ads.events"); err == nil {
+		_ = batch.Abort()
+	} else if !errors.As(err, &exception) || exception.Code != int32(errcode.TableIsReadOnly) {
+		t.Errorf("the native insert has failed with %v, expected its columns or code %d", err, errcode.TableIsReadOnly)
+	}
 
 	require.NoError(t, cluster.EraseCoordinators(t.Context()))
 	require.NoError(t, cluster.StartAll(t.Context()))

@@ -10,11 +10,14 @@ import (
 )
 
 func (x *execution) newRequest(statement *sql.Select) query.Request {
-	return query.Request{
+	request := query.Request{
 		Select: statement, Database: x.qualify(sql.TableName{}).Database, Settings: x.settings, Parameters: x.session.Parameters,
-		User: x.session.User.Name, IsAdmin: x.session.User.Role >= auth.Admin,
-		QueryID: x.process.queryID, QueryText: x.process.text,
+		User: x.session.User.Name, IsAdmin: x.session.User.Role >= auth.Admin, QueryID: x.session.QueryID,
 	}
+	if x.process != nil {
+		request.QueryID, request.QueryText = x.process.queryID, x.process.text
+	}
+	return request
 }
 
 // newUserRequest is newRequest for a SELECT that the user wrote, which must state the scope of the target of a Distributed table.
