@@ -299,6 +299,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-44](OTHER-44.md): A comment before FROM INFILE removed the format
 - [OTHER-43](OTHER-43.md): `status` was `HEALTHY` beside a coordinator with a stalled disk
 - [OTHER-45](OTHER-45.md): `status` was `HEALTHY` with a cut link between two followers
+- [OTHER-60](OTHER-60.md): An acknowledged insert was listed as `unlogged`
+- [OTHER-61](OTHER-61.md): A native insert panicked while the catalog was unavailable
 - [killed-ddl](../killed-ddl.md): A killed DDL statement got a retryable code
 
 ## Faulty checks

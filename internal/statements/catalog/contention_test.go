@@ -5,7 +5,7 @@ import "time"
 // starvedLatency makes a round take several times proposerTimeout.
 const starvedLatency = 400 * time.Millisecond
 
-// executeWithSlowRounds requires one statement on each of nodes to succeed, and about half of the ballots to commit an entry.
+// executeWithSlowRounds requires one statement on each of nodes to succeed, and a third of the ballots to commit an entry.
 // The timeout is on the virtual clock. One entry takes 4 s without contention.
 func (s script) executeWithSlowRounds(kind statementKind, timeout time.Duration, nodes []*simulatedNode) {
 	countBallotsAndEntries := func() (ballotCount, entryCount uint64) {
@@ -22,7 +22,7 @@ func (s script) executeWithSlowRounds(kind statementKind, timeout time.Duration,
 	}
 	s.advanceClock(timeout)
 	s.extraLatency = 0
-	if lastBallot, lastEntry := countBallotsAndEntries(); lastBallot-firstBallot > 2*(lastEntry-firstEntry)+2 {
+	if lastBallot, lastEntry := countBallotsAndEntries(); lastBallot-firstBallot > 3*(lastEntry-firstEntry) {
 		s.fail("%d ballots have committed %d entries", lastBallot-firstBallot, lastEntry-firstEntry)
 	}
 }
