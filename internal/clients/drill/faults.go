@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -37,6 +38,7 @@ func (s *shardLoad) applyFaultNow(ctx context.Context) error {
 	for _, process := range processes {
 		names = append(names, process.Name)
 	}
+	s.load.selectMeters(names).measure(ctx) // A killed process loses its counters, which can cover the whole restore.
 	if fault := options.Fault; fault == KillZone || fault == FreezeZone {
 		names = []string{fmt.Sprintf("the %d processes of zone %s", len(processes), processes[0].Zone)}
 	}
@@ -46,6 +48,18 @@ func (s *shardLoad) applyFaultNow(ctx context.Context) error {
 	return runForEach(ctx, processes, func(ctx context.Context, process *localcluster.Process) error {
 		return applyFault(ctx, options.Fault, process, endTime)
 	})
+}
+
+// selectMeters returns the meters of the nodes in nodeNames.
+func (l *load) selectMeters(nodeNames []string) (selected meters) {
+	for _, shard := range l.shards {
+		for _, meter := range shard.meters {
+			if slices.Contains(nodeNames, meter.node.Name) {
+				selected = append(selected, meter)
+			}
+		}
+	}
+	return selected
 }
 
 func applyFault(ctx context.Context, fault Fault, process *localcluster.Process, endTime time.Time) error {
