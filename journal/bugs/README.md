@@ -254,6 +254,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-43](HANG-43.md): A failing salvage after ATTACH PARTITION refuses reads of all partitions
 - [HANG-44](HANG-44.md): A restore of 333 shards on one machine does not finish
 - [HANG-45](HANG-45.md): A coordinator of an earlier ensemble joined the new one with its log
+- [HANG-46](HANG-46.md): `--from-parts` waits if one replica had not started the table
 - [late-append-after-handover](../late-append-after-handover.md): A late append undid a handover
 
 ## Other broken promises
