@@ -32,7 +32,7 @@ func newDrillBrokerCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			signals := make(chan os.Signal, 2)
 			signal.Notify(signals, drill.CutSignal, drill.ReconnectSignal)
-			broker, err := kafkaload.StartBroker(kfake.Ports(port))
+			broker, err := kafkaload.StartBroker(kfake.Ports(port), kfake.AllowAutoTopicCreation())
 			if err != nil {
 				return err
 			}
