@@ -54,6 +54,14 @@ Faults then erased all three disks, and `SKIP STREAM` passed the offsets. **That
 `hasDestroyedReplacement` now excuses a skipped offset if a later batch had logged its record, and faults but no drop removed that. This widens `isResent`. The three mutations
 of superseded batches are still detected. Both seeds pass on 069189f0 with that change. Only the first is a regression seed, because the second has another schedule on later commits.
 
+A second reader, by reading only: **it cannot hide a loss in any row of the fault model that promises none.** It needs all of these: a fork or `--from-parts` in that shard, which
+only an operator's flag causes there; a `SKIP STREAM` past the offset; and a later, logged batch with that record, whose last copy a fault has destroyed. `isDestroyed` needs a fault
+that changed the copies, so a replacement that the protocol loses on undamaged disks is not excused. If that replacement was acknowledged, `checkRows` also judges it by itself.
+
+It is wider than the two seeds need. It does not check that salvage set the first batch aside as `superseded`, or that it did so before the replacement was destroyed, and `isLogged`
+holds for an abandoned branch too. So after a fork, the loss of the replacement and a skip, it would also excuse a salvage that discards an intact first batch instead of holding it as `overlap`.
+Recording the verdict `superseded` in `rowFacts`, and requiring that it precedes `damagedAt` of the replacement, would close most of that. This is not done.
+
 ## The loosened checks
 
 | Check | Verdict |
