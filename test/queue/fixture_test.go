@@ -81,6 +81,20 @@ func (f *fixture) enqueue(name string, ids ...int) {
 	}
 }
 
+// enqueueInShard sends inserts through node until its own shard has queued one, and returns their number.
+func (f *fixture) enqueueInShard(node *clustertest.Node, name string, ids ...int) (insertCount int) {
+	f.t.Helper()
+	clustertest.WaitUntil(f.t, "the shard of "+node.Name+" has queued an insert", func() error {
+		insertCount++
+		node.MustExecuteWithRetries(f.t, buildInsert("events", fmt.Sprint(name, insertCount), ids...))
+		if node.Query(f.t, "SELECT count() FROM system.insert_queue") == "0" {
+			return fmt.Errorf("its queue is empty after %d inserts", insertCount)
+		}
+		return nil
+	})
+	return insertCount
+}
+
 // requireError repeats request while its error is another one that clients retry.
 func (f *fixture) requireError(request client.Request, expectedCode errcode.Code, expectedText string) {
 	f.t.Helper()
@@ -119,6 +133,17 @@ func (f *fixture) startNodes(nodes ...*clustertest.Node) {
 	for _, node := range nodes {
 		require.NoError(f.t, node.Start(f.t.Context()))
 	}
+}
+
+// waitForSuccess repeats a command of lodestone until its exit code is 0.
+func (f *fixture) waitForSuccess(arguments ...string) {
+	f.t.Helper()
+	clustertest.WaitUntil(f.t, fmt.Sprint(arguments, " succeeds"), func() error {
+		if result := clustertest.RunCommand(f.t, append(arguments, "--config", f.ConfigPath)...); result.ExitCode != 0 {
+			return fmt.Errorf("exit code %d: %s%s", result.ExitCode, result.Stdout, result.Stderr)
+		}
+		return nil
+	})
 }
 
 // waitForStatus repeats `lodestone status` until its output has expectedText.

@@ -1,0 +1,56 @@
+package queue
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+// The delivery of a replayed insert removes its record, so a later review of the held file does not find it in the history.
+func TestReplayedQueuedInsertIsNoLongerHeld(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.query("SYSTEM SYNC REPLICA ON CLUSTER default events")
+	replicas := f.ListReplicas(2)
+	survivor, holder, erased := replicas[0], replicas[1], replicas[2]
+	survivor.Kill()
+	f.killHome()
+	// In each replay, the delivery races with the review that follows. One delivery that comes first shows the fault.
+	const minimumHeldCount = 30
+	insertCount := 0
+	for holder.Query(t, fmt.Sprintf("SELECT sum(parts) < %d FROM system.insert_queue", minimumHeldCount)) == "1" {
+		insertCount += f.enqueueInShard(holder, fmt.Sprintf("held%d-", insertCount), 2, 4)
+	}
+	clustertest.KillNodes(holder, erased)
+	require.NoError(t, erased.Erase())
+	_, err := f.WipeRegistry(t.Context(), "")
+	require.NoError(t, err)
+	f.startNodes(append([]*clustertest.Node{survivor, erased}, f.home...)...)
+	f.waitForSuccess("restore", "--assume-lost", holder.Name)
+	f.query("ALTER TABLE events DETACH PARTITION 0")
+	f.startNodes(holder)
+	var heldIDs []string
+	clustertest.WaitUntil(t, "all replicas hold all inserts", func() error {
+		output := clustertest.RunCommand(t, "salvage", "list", "--config", f.ConfigPath).Stdout
+		heldIDs = regexp.MustCompile(`(?m)^[0-9a-f]{16}\b`).FindAllString(output, -1)
+		if len(heldIDs) < minimumHeldCount || strings.Count(output, "s2r1,s2r2,s2r3") != len(heldIDs) {
+			return errors.New(output)
+		}
+		return nil
+	})
+
+	f.query("ALTER TABLE events ATTACH PARTITION 0")
+	f.query("SYSTEM SYNC REPLICA ON CLUSTER default events")
+	for _, id := range heldIDs {
+		if result := clustertest.RunCommand(t, "salvage", "replay", id, "--config", f.ConfigPath); result.ExitCode != 0 {
+			t.Fatalf("the replay of %s has exit code %d, expected 0: %s%s", id, result.ExitCode, result.Stdout, result.Stderr)
+		}
+	}
+	f.requireResult("SELECT count(), uniqExact(batch, id) FROM events", fmt.Sprintf("%d\t%[1]d", 2*insertCount))
+	f.waitForStatus("is HEALTHY")
+}
