@@ -32,8 +32,10 @@ Most were found with a *held queue*. Two shards reach the third only through pro
 | A held queued insert stayed held after its replay. | Fixed in dcce9bd3 |
 | The faithful retry of a saved insert got code 117 if the queue had its token with other values. | Fixed in 84b87183; seed 2803004 |
 | The status called every rejected insert a reused token. For a retry after a drop, the runbook's step then doubled rows. | Fixed in 02396749 |
-| Salvage lists an acknowledged insert as only `unlogged`, although one of its shares was logged. Another share had expired on the holder, and had a staged copy elsewhere. | UNLOGGED; seed 2803001 |
-| On starved cores most DDL times out, for minutes and without a fault. It has the symptom of [TEST-19](TEST-19.md). | STARVED; seed 2803002 |
+| Salvage lists an acknowledged insert as only `unlogged`, although one of its shares was logged. Another share had expired on the holder, and had a staged copy elsewhere. | Fixed in 72323b41, which the tester did not verify; seed 2803001 |
+| On starved cores most DDL times out, for minutes and without a fault. It has the symptom of [TEST-19](bugs/TEST-19.md). | Open; seed 2803002. After 10c67ee8, 12 nodes on 4 busy cores still refused over half of the deletes. |
+| `restore --from-parts` waits for two running replicas if the third had never started the group, as after `ADD SHARDS` or `CREATE TABLE` while it was down. `--assume-lost` of both then restores the rows. 67d36b3c does the same. | Open; seed 2803010 |
+| The queue acknowledges what the home would refuse: a token with other values, which is kept as rejected, and a retry of detached rows, which stay detached. Only the home can know. The external checker reports both. | Open, by design; seed 2803011 |
 | A retry can overtake its queued copy. Across a `DETACH PARTITION` its rows are then visible, in place of code 36. Across `DROP COLUMN` and `ADD COLUMN` of one name, they fill the new column. They count once. | Open |
 
 Each fix of the queue was verified with the script that had found the defect. The corrected text was only read.
@@ -52,7 +54,9 @@ The seconds are those in which faults start. A seed does not reproduce the timin
 | External | 2803006 | f74ee7a7 | 3; 180 | | No violation in 288,660 observations |
 | Own, lost journals | 2803007 | f1856743 | 3, 3, 150 | 70; 59; 1,871; 1,427 | No violation |
 | Own, upgrade from 76083bc | 2803008 | f1856743 | 2, 3, 40 | | No violation |
-MORE_RUNS
+| Own | 2803009 | 3565d84f | 4, 3, 300 | 58; 87; 5,898; 3,436 | No violation |
+| Own | 2803010 | 3565d84f | 3, 4, 300 | | **Failed** after 189 s: `--from-parts` did not complete. The final check was stopped, because that shard stayed down. |
+| External | 2803011 | 3565d84f | 2; 240 | | **Failed.** One conflict and one retry of detached rows were acknowledged. No wrong row in 585,323 observations. |
 
 Queued inserts count only those over HTTP. Each token of a growing table is repeated at the end, when all shards were added.
 
@@ -74,7 +78,7 @@ The tables of streams, Kafka, views and deletes get all shards at their creation
 | Script | Commit | Content |
 | --- | --- | --- |
 | Model, seed 2803101 | 069189f0 | Sequential operations on three tables, compared with an exact model after each held period: 188 queued inserts and retries, 29 drops, 8 deletes, 20 changes of columns, 24 exchanges, 11 wipes and rollbacks, 7 kills |
-| Model with growth from 2 to 4 shards, seeds 2803102 and 2803104 | 5df2d9e7, f1856743 | 363 queued inserts, 94 drops, 41 deletes, 60 changes of columns, 64 exchanges, 20 wipes and rollbacks, 29 dead shards |
+| Model with growth from 2 to 4 shards, seeds 2803102, 2803104 and 2803105 | 5df2d9e7, f1856743, 3565d84f | 576 queued inserts, 137 drops, 52 deletes, 91 changes of columns, 88 exchanges, 28 wipes and rollbacks, 50 dead shards |
 | Reads | 069189f0 | `LIMIT`, joins, subqueries, `UNION`, windows, `FINAL`, projections, views, dictionaries, `INSERT ... SELECT`, `AS SELECT` and the subquery of a `DELETE` all got code 369, or were marked. |
 | Streams and Kafka, seed 2803103 | d11a54e0 | Growth from 2 to 4 shards under 20 kills, pauses, wipes and rollbacks: 31,195 messages and 11,250 offsets, each once in the table and in its view |
 | Growth | 069189f0 | Repeated tokens beside deletes, detaches, views, `Null` tables, projections, dictionaries and backups; tokens of 76083bc after a rolling upgrade and two growths |
