@@ -1,12 +1,14 @@
 package queue
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
@@ -162,9 +164,16 @@ func TestDeliveryAppliesDeletes(t *testing.T) {
 	const expected = "direct\t[3]\nlater\t[1,3]\npartly\t[3,4]"
 	f.requireResult(selectBatches, expected)
 	f.node.WaitForResult(t, "SELECT min(is_done) FROM system.mutations", "1")
-	if !f.save("wholly", 5, 6).Duplicate {
-		t.Fatal("the retry of a deleted insert is no duplicate")
-	}
+	// The bypass of the home ends at the node's next probe. Until then a retry is queued again, and cannot be marked.
+	clustertest.WaitUntil(t, "a retry reaches the home", func() error {
+		switch result := f.save("wholly", 5, 6); {
+		case result.Queued:
+			return errors.New("it was queued")
+		case !result.Duplicate:
+			t.Fatal("the retry of a deleted insert is no duplicate")
+		}
+		return nil
+	})
 	f.requireResult(selectBatches, expected)
 }
 
