@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
@@ -19,6 +20,10 @@ const (
 	// A shard is probed after each watchInterval for which an insert waits unusually long for it. Its replicas have probeTimeout to answer.
 	watchInterval = 250 * time.Millisecond
 	probeTimeout  = 500 * time.Millisecond
+	// A node examines one shard in each examinationIntervalPerShard times the shard count, after a burst of maxExaminationBurst. The rate of a
+	// cluster is so the same at any size. After a cold start every insert is late, and each examination opens up to 12 connections.
+	examinationIntervalPerShard = 15 * time.Millisecond
+	maxExaminationBurst         = 2
 	// bypassIdleTimeout ends a bypass that no insert uses.
 	bypassIdleTimeout = time.Minute
 	headCheckTimeout  = 3 * time.Second
@@ -31,10 +36,11 @@ type QueueShards interface {
 
 // shardMonitor decides which shards of one table the inserts of this node bypass. Package insertqueue has its rules.
 type shardMonitor struct {
-	config     *Config
-	tableUUID  string
-	probes     singleflight.Group
-	headChecks singleflight.Group
+	config       *Config
+	tableUUID    string
+	probes       singleflight.Group
+	headChecks   singleflight.Group
+	examinations *rate.Limiter
 
 	mutex         sync.Mutex
 	latencies     map[*lane]*insertqueue.Latencies
@@ -52,6 +58,13 @@ type monitoredShard struct {
 	// The last bypass was for at least bypassTime, and ended at resumedAt.
 	queuedAt, resumedAt time.Time
 	bypassTime          time.Duration
+}
+
+func newShardMonitor(config *Config, tableUUID string, shardCount int) *shardMonitor {
+	return &shardMonitor{
+		config: config, tableUUID: tableUUID, latencies: map[*lane]*insertqueue.Latencies{}, shards: map[int]*monitoredShard{},
+		examinations: rate.NewLimiter(rate.Every(examinationIntervalPerShard*time.Duration(shardCount)), maxExaminationBurst),
+	}
 }
 
 // getShard runs under the mutex.
@@ -113,6 +126,9 @@ func (m *shardMonitor) examineShard(shardNumber, shardCount int, minThroughput f
 		return
 	}
 	_, _, _ = m.probes.Do(m.getGroup(shardNumber).String(), func() (any, error) {
+		if !m.examinations.Allow() {
+			return nil, nil
+		}
 		var otherChannel <-chan insertqueue.Answer
 		if others := m.listOtherShards(shardNumber, shardCount); isSuspect && len(others) > 0 {
 			otherChannel = m.config.QueueShards.AskReplicas(m.getGroup(others[rand.IntN(len(others))]))

@@ -33,7 +33,7 @@ func (i *Insert) canQueue() bool {
 func (i *Insert) getMonitor() *shardMonitor {
 	s := i.service
 	return loadTableState(s, &s.shardMonitors, i.table.UUID, func() *shardMonitor {
-		return &shardMonitor{config: &s.config, tableUUID: i.table.UUID, latencies: map[*lane]*insertqueue.Latencies{}, shards: map[int]*monitoredShard{}}
+		return newShardMonitor(&s.config, i.table.UUID, i.table.ShardCount)
 	})
 }
 
