@@ -47,6 +47,9 @@ Deliveries were first paced as a backfill. After one short bypass on 120 machine
 **Wrong guess: a probe after 250 ms is rare.** With 999 nodes on 120 machines the median insert took longer than that. The probes doubled the connections of a node, the median rose from 269 to 469 ms,
 and a wipe was current after 136 s in place of 61. The first probe now waits for three times the median of the other shards. A frozen shard is therefore noticed later in a busy cluster.
 
+**Wrong guess: that was enough.** A node that has just started has no median. In a cold start of 999 nodes, one took 22 shards for dead and had 842 connections, against 213 without a queue.
+The drill timed out after 120 s, without a resume for a fifth of the shards. With a budget for examinations, the slowest resumed after 35 s. Before the queue it was 19 s.
+
 ## What the simulator and the tests found
 
 - An attempt that the node had abandoned could reserve again after a `DROP PARTITION`, and return the dropped rows. It now ends with its ticket.
@@ -64,6 +67,7 @@ and a wipe was current after 136 s in place of 61. The first probe now waits for
 | What | Method | Result |
 | --- | --- | --- |
 | The rate of in-order loaders while one of 40 shards is dead, frozen, or paused for 240 ms of every 250 | The drill on 120 machines, 15 s each, one run, with the first rule for slowness | 97%, 97% and 92% of the healthy rate |
+| The same with the final rules | One run, on the same machines | 101%, 92% and 87%. The longest wait for one batch was 14 s, in a run that also lost two zones. |
 | The same pause without a queue | 10 shards on one machine, whose disk limited the rate | 35% |
 | The first fresh read after a shard was down for 10 minutes | Two shards at 50,000 rows/s each, so that one delivers all 30 million rows. Six nodes on four busy cores. | 21.6 s after its nodes were ready. With one delivery at a time, the replicas were current after 43 s. |
 | The parts of an hour of live load | 72,000 parts of one row, in two shards | The latency of an insert did not grow with the queue. The first fresh read took 3 s. |
