@@ -47,4 +47,4 @@ The coordinators and generators lost up to 55% of their time too.
 
 - A heartbeat has about 15 more bytes.
 - The faster replica reads parts that its caches may lack.
-- A shard that has merged nothing over 512 KiB since its replicas started has no signal.
+- A replica has no signal before its fourth merge of over 512 KiB. The measurements were made with a signal from the first.

@@ -16,6 +16,8 @@ const (
 	minBusyDemand, slowdownFactor = 0.15, 1.5
 	// A new sample has these weights in the moving averages: one for each heartbeat, and one for each merge.
 	demandWeight, mergeWeight = 0.2, 0.3
+	// A replica reports its speed after minMergeCount merges, because the time of one is noisy.
+	minMergeCount = 4
 )
 
 // load is what a replica reports with each heartbeat. Its zero value takes part in no comparison.
@@ -34,6 +36,9 @@ func (l load) estimateDuration() float64 { return float64(l.MergeTime) * float64
 type loadMeter struct {
 	mutex sync.Mutex
 	loads [topology.ReplicaCount]load
+	// Of this node's merges.
+	mergeCount int
+	mergeTime  float32
 }
 
 func (m *loadMeter) update(replica int, change func(*load)) {
@@ -50,11 +55,12 @@ func (m *loadMeter) getLoads() [topology.ReplicaCount]load {
 
 func (h *Host) recordMergeTime(sizeBytes uint64, slotTime time.Duration) {
 	sample := float32(slotTime) / float32(sizeBytes)
-	h.loads.update(h.node.Replica, func(own *load) {
-		if own.MergeTime == 0 {
-			own.MergeTime = sample
+	m := &h.loads
+	m.update(h.node.Replica, func(own *load) {
+		m.mergeCount++
+		if m.mergeTime += (sample - m.mergeTime) * max(mergeWeight, 1/float32(m.mergeCount)); m.mergeCount >= minMergeCount {
+			own.MergeTime = m.mergeTime
 		}
-		own.MergeTime += (sample - own.MergeTime) * mergeWeight
 	})
 }
 

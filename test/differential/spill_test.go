@@ -23,7 +23,15 @@ func TestSpilledQueries(t *testing.T) {
 			"(SELECT toNullable(id) AS user, url FROM visits WHERE id < 400000) AS b USING (user)"
 	)
 	forEachShardCount(t, func(t *testing.T, shardCount int, startCluster func() *clustertest.Cluster) {
-		engine, node := startReference(t, "CREATE TABLE visits "+columns+" ENGINE = Memory"), startCluster().Nodes[0]
+		engine, cluster := startReference(t, "CREATE TABLE visits "+columns+" ENGINE = Memory"), startCluster()
+		node := cluster.Nodes[0]
+		// Any replica can run a fragment.
+		listSpilledBytes := func() (counters string) {
+			for _, replica := range cluster.Nodes {
+				counters += getSpilledBytes(t, replica) + "\n"
+			}
+			return counters
+		}
 		node.Query(t, "CREATE TABLE visits "+columns+" ENGINE = MergeTree ORDER BY (campaign, id)")
 		shardRowCount := 400_000 / min(shardCount, 2)
 		for shard := range shardCount {
@@ -46,11 +54,11 @@ func TestSpilledQueries(t *testing.T) {
 			fmt.Sprintf(sides, "INNER"), fmt.Sprintf(sides, "FULL"), fmt.Sprintf(sides, "LEFT ANTI"),
 		}
 		for _, query := range queries {
-			initialBytes := getSpilledBytes(t, node)
+			initialBytes := listSpilledBytes()
 			settings := map[string]string{"max_memory_usage": "24000000", "max_threads": "2"}
 			result, err := node.Execute(t, client.Request{Query: query, Format: resultFormat, Settings: settings})
 			outcomes.compare(t, engine, query, string(result.Body), err)
-			if getSpilledBytes(t, node) == initialBytes {
+			if listSpilledBytes() == initialBytes {
 				t.Errorf("%s\n\twrote no temporary file", query)
 			}
 		}

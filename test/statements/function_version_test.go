@@ -11,7 +11,7 @@ func TestUnixTimestampOfFirstDateIsZero(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
 	expectResult(t, node, "SELECT toUnixTimestamp(toDate(0), 'UTC'), toUnixTimestamp(toDate(0), 'Europe/Berlin')", "0 0")
-	runStatements(t, node, "CREATE TABLE t (day Date) PARTITION BY toUnixTimestamp(day, 'Europe/Berlin') ORDER BY day", "INSERT INTO t VALUES (0), (1)")
+	runStatements(t, node, "CREATE TABLE t (day Date) PARTITION BY toUnixTimestamp(day, 'Europe/Berlin') ORDER BY day", "INSERT INTO t VALUES (0), (1)", "SYSTEM SYNC REPLICA t")
 	expectResult(t, node, "SELECT arraySort(groupArray(partition)) FROM system.parts WHERE table = 't' AND active", "['0','82800']")
 }
 

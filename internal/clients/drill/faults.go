@@ -30,6 +30,9 @@ func (s *shardLoad) injectFault(ctx context.Context) error {
 
 func (s *shardLoad) applyFaultNow(ctx context.Context) error {
 	options := s.load.options
+	if err := waitUntil(ctx, options.Timeout, func() (bool, error) { return s.load.restartCount.Load() == 0, nil }); err != nil {
+		return fmt.Errorf("wait for the restart of the lagging replicas: %w", err)
+	}
 	processes, err := s.chooseFaultyProcesses(ctx)
 	if err != nil {
 		return err

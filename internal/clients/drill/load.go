@@ -31,6 +31,8 @@ type load struct {
 	options  Options
 	reporter *reporter
 	shards   []*shardLoad
+	// restartCount counts the nodes that are being restarted. A fault that killed one would fail its start.
+	restartCount atomic.Int32
 	// coordinators is empty except on the generator of shard 1.
 	coordinators meters
 	startTime    time.Time

@@ -150,6 +150,8 @@ func (s *shardLoad) restartStoppedNode(ctx context.Context) error {
 	}
 	node := s.stoppedNode
 	s.stoppedNode = nil
+	s.load.restartCount.Add(1)
+	defer s.load.restartCount.Add(-1)
 	return s.load.target.Processes.FindNode(node.Name).Start(ctx)
 }
 
