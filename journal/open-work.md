@@ -6,6 +6,7 @@
 
 | Fault or doubt | Evidence |
 | --- | --- |
+| Two tests failed once in `.ci/run` on ad2de020, and had passed on 4b3c8803. Neither is traced. `TestDryRunWaitsForStartingReplica` got "the registry is that of another table", probably because the dry run compared the automatic restore's new head with older reports. `TestMigrationOfCatalogAboveRequestLimit` timed out under the race detector, perhaps from the new backoff of DDL. | |
 | A retry can overtake its queued copy, across a `DETACH` or a column that is dropped and added again. | [The check of the queue](check-queue-and-growth.md) |
 | The queue acknowledges a conflicting token, and a retry of detached rows, which the home would refuse. The external checker fails at random on both. | Seed 2803011 |
 | A moved token can count twice if a home gets back rows that a forced restore gave up. | [Added shards](added-shards.md) |
