@@ -73,6 +73,10 @@ Runs without a full verdict:
 | Top users | 42.7 |
 | Top URLs | 28.9 |
 
+## Where the time goes
+
+The next question for the same 145 machines: what holds the rate at 30 million rows/s while the median node is a quarter idle? [The time tables](time-tables.md) answer it.
+
 ## Direct I/O
 
 Two shards on six two-core machines, with 10e06720 and `drill load --reference --loss none`.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/insertstage"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/insertion"
@@ -149,7 +150,7 @@ func (i *insertRun) run(ctx context.Context) error {
 		if err == nil && reply.Outcome == replication.Done {
 			return nil
 		}
-		if err == nil && waitForMerges(ctx, reply) {
+		if err == nil && i.waitForMerges(ctx, reply) {
 			continue
 		}
 		if deadline.IsZero() {
@@ -173,11 +174,12 @@ func (i *insertRun) run(ctx context.Context) error {
 }
 
 // waitForMerges reports whether a reservation that the leader has postponed should be tried again, after its delay.
-func waitForMerges(ctx context.Context, reply replication.Reply) bool {
+func (i *insertRun) waitForMerges(ctx context.Context, reply replication.Reply) bool {
 	deadline, hasDeadline := ctx.Deadline()
 	if reply.Delay <= 0 || !hasDeadline {
 		return false
 	}
+	defer i.recordStage(insertstage.Merges, time.Now())
 	delay := reply.Delay/2 + rand.N(reply.Delay)
 	return time.Until(deadline) > delay+minThrottledSaveTime && wait.Sleep(ctx, delay)
 }
@@ -187,7 +189,9 @@ func (i *insertRun) attempt(ctx context.Context) (replication.Reply, error) {
 	reserve := i.decisions.Reserve()
 	reserve.Role, reserve.IsBackfill = i.Role, i.IsBackfill
 	reserve.Partitions, reserve.IsThrottled = slices.Compact(slices.Sorted(slices.Values(i.PartitionIDs))), i.IsThrottled
+	startTime := time.Now()
 	grant := i.submit(ctx, i.group, replication.Request{Reserve: reserve})
+	i.recordStage(insertstage.Reserve, startTime)
 	if grant.Outcome != replication.Done {
 		return grant, nil
 	}
@@ -196,6 +200,7 @@ func (i *insertRun) attempt(ctx context.Context) (replication.Reply, error) {
 		go i.releaseTicket(context.WithoutCancel(ctx), i.group, grant.Ticket, err == nil)
 		return reply, err
 	}
+	defer i.recordStage(insertstage.Commit, time.Now())
 	commit := i.decisions.CreateCommit(grant, parts)
 	commit.IsDelivery = i.IsDelivery
 	reply = i.submit(ctx, i.group, replication.Request{Commit: commit})
@@ -209,10 +214,14 @@ func (i *insertRun) buildAndStage(ctx context.Context, grant replication.Reply) 
 		return nil, refusal, nil
 	}
 	defer i.startRenewals(ctx, grant.Ticket)()
+	startTime := time.Now()
 	if grant.Delay > 0 && !wait.Sleep(ctx, grant.Delay) {
 		return nil, refusal, ctx.Err()
 	}
+	i.recordStage(insertstage.Merges, startTime)
+	startTime = time.Now()
 	parts, release, err := i.Build(ctx, selections)
+	i.recordStage(insertstage.Build, startTime)
 	if err != nil {
 		return nil, refusal, err
 	}
@@ -222,7 +231,7 @@ func (i *insertRun) buildAndStage(ctx context.Context, grant replication.Reply) 
 		request.Parts, request.BlockIDs = append(request.Parts, newPart), append(request.BlockIDs, i.Blocks[part.Blocks[0]].ID)
 		staged = append(staged, insertion.Part{NewPart: newPart, Blocks: part.Blocks})
 	}
-	attempt := &stagedAttempt{request: request, isBackfill: i.IsBackfill}
+	attempt := &stagedAttempt{request: request, isBackfill: i.IsBackfill, insertCount: len(i.Blocks)}
 	i.staged = append(i.staged, attempt)
 	if err := i.stage(ctx, i.Shard, attempt, parts, release); err != nil {
 		for _, node := range i.topology.GetReplicas(i.Shard) {
@@ -233,6 +242,10 @@ func (i *insertRun) buildAndStage(ctx context.Context, grant replication.Reply) 
 		}
 	}
 	return staged, refusal, nil
+}
+
+func (i *insertRun) recordStage(stage insertstage.Stage, startTime time.Time) {
+	stage.Record(startTime, len(i.Blocks), i.IsBackfill)
 }
 
 // startRenewals keeps ticket valid until stop is called. A failed renewal needs no handling, because the commit checks the ticket.

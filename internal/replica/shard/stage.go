@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/cores"
+	"lodestone.example/lodestone.git/internal/foundation/insertstage"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
@@ -56,13 +57,15 @@ type stageResult struct {
 
 // stagedAttempt is the staging of one ticket.
 type stagedAttempt struct {
-	request    *StageRequest
-	isBackfill bool
-	transfers  [topology.ReplicaCount]sync.WaitGroup
+	request     *StageRequest
+	isBackfill  bool
+	insertCount int
+	transfers   [topology.ReplicaCount]sync.WaitGroup
 }
 
 // stage sends parts to all replicas of shard, and returns when two have made them durable.
 func (c *Client) stage(ctx context.Context, shard int, attempt *stagedAttempt, parts []Part, release func()) error {
+	startTime := time.Now()
 	var sizeBytes int64
 	for _, part := range parts {
 		sizeBytes += part.getSize()
@@ -107,7 +110,9 @@ func (c *Client) stage(ctx context.Context, shard int, attempt *stagedAttempt, p
 			return ctx.Err()
 		}
 	}
+	insertstage.Store.Record(startTime, attempt.insertCount, attempt.isBackfill)
 	if len(failures) == 0 {
+		defer insertstage.ThirdReplica.Record(time.Now(), attempt.insertCount, attempt.isBackfill)
 		lastReplica := slices.Index(hasAnswered[:], false)
 		c.trackPendingTransfer(c.getPendingTransfers(nodes[lastReplica].Name), sizeBytes, attempt.isBackfill, results, time.AfterFunc(pendingTransferTimeout+transferTime, cancel))
 	}

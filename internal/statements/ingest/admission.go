@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/insertstage"
 	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 )
 
@@ -143,6 +144,7 @@ func (a *Admission) waitForMemory(memory *limiter, shard int, estimateBytes int6
 		return refuseForOverload("other inserts%s held the %d MiB of insert memory for %v", describeShare(shard), memory.capacity>>20, admissionTimeout)
 	}
 	a.waitTime += time.Since(startTime)
+	a.RecordStage(insertstage.Memory, startTime)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.memory.add(a.shard, -a.reservedBytes)
@@ -242,7 +244,13 @@ func (a *Admission) acquireCPU() error {
 	if a.worker == nil {
 		a.worker = a.service.scheduler.NewTask(a.lane.getClass(a.priority), a.deadline).NewWorker()
 	}
+	defer a.RecordStage(insertstage.DecodeSlot, time.Now())
 	return a.worker.Acquire(a.ctx)
+}
+
+// RecordStage adds the time since startTime to stage.
+func (a *Admission) RecordStage(stage insertstage.Stage, startTime time.Time) {
+	stage.Record(startTime, 1, a.lane.isBulk)
 }
 
 func (a *Admission) releaseCPU() { a.worker.Release() }

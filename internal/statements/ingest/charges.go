@@ -2,8 +2,10 @@ package ingest
 
 import (
 	"io"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/insertstage"
 )
 
 // NewReader returns a reader of the insert's data from the network. It charges the bytes to the admission,
@@ -18,7 +20,9 @@ type admittedReader struct {
 func (r *admittedReader) Read(buffer []byte) (int, error) {
 	a := r.admission
 	a.releaseCPU()
+	startTime := time.Now()
 	count, readErr := r.reader.Read(buffer)
+	a.RecordStage(insertstage.Read, startTime)
 	a.receivedBytes += int64(count)
 	a.pendingBytes += int64(count)
 	if err := a.updateMemory(); err != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/insertstage"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
 )
@@ -237,6 +238,9 @@ func (c *combiner) startTimer(key queueKey, q *queue, delay time.Duration) {
 }
 
 func (c *combiner) runBatch(key queueKey, q *queue, batch []*commitRequest) {
+	for _, request := range batch {
+		insertstage.Batch.Record(request.queueTime, 1, key.lane.isBulk)
+	}
 	startTime := time.Now()
 	c.saveBatch(batch)
 	c.mutex.Lock()

@@ -19,6 +19,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/config/auth"
 	"lodestone.example/lodestone.git/internal/foundation/clientconn"
+	"lodestone.example/lodestone.git/internal/foundation/insertstage"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/node/engine"
 	"lodestone.example/lodestone.git/internal/replica/peer"
@@ -104,11 +105,14 @@ func (r *Relay) Send(ctx context.Context, insert *ingest.Insert, admission *inge
 		return false
 	}
 	shardNumber, origin := insert.BeginRelay(admission)
+	startTime := time.Now()
 	nodeName := r.replicas.selectReplica(r.config.Topology.GetReplicas(shardNumber))
+	admission.RecordStage(insertstage.Select, startTime)
 	if nodeName == "" {
 		unreachableInserts.Inc()
 		return false
 	}
+	defer admission.RecordStage(insertstage.Relay, time.Now())
 	ctx, finishWatch := insert.WatchShard(ctx, shardNumber)
 	answer, hasSentData, err := r.callReplica(ctx, nodeName, &request{
 		Origin: origin, User: session.User, Database: session.Database, Settings: session.Settings, Parameters: session.Parameters,
