@@ -45,7 +45,7 @@ const (
 	ConflictIsKept       Promise = "a queued insert whose token has other values is kept as rejected, and no other insert is"
 	DeletedIsAbsent      Promise = "a delete removes the matching rows of every earlier insert, and nothing brings them back"
 	DeleteSparesOthers   Promise = "a delete keeps the other rows, and those of later inserts"
-	ProcessesSurvive     Promise = "no process crashes"
+	ProcessesSurvive     Promise = "no process crashes or panics"
 )
 
 // Violation is a broken promise and its evidence.

@@ -136,6 +136,11 @@ func (r *runner) runCheck(ctx context.Context, cluster *config.Config, credentia
 		r.logEvent("the clients have stopped, and the final check starts")
 		r.checkFinalState(ctx)
 	}
+	if r.local != nil {
+		for _, process := range r.local.listAllProcesses() {
+			r.checkLogForPanics(process.LogPath)
+		}
+	}
 	history := r.copyHistory()
 	return &Report{History: history, Violations: Check(history)}, ctx.Err()
 }
