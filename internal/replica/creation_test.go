@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/journal"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
@@ -78,4 +79,23 @@ func TestExpectedFailureCrashBeforeFirstConfirmedCatalogNeedsFlag(t *testing.T) 
 	})
 	s.Restore(shard.RestoreOptions{AssumeLost: []string{s.Replicas[2].Name}})
 	s.Verify(shardtest.ListShares(0))
+}
+
+func TestFromPartsNeedsNoLossOfReplicaThatMissedStart(t *testing.T) {
+	t.Parallel()
+	s := wipeAfterCrashInCreation(t)
+	s.Replicas[2].HasMissedStart = true
+	for _, r := range s.Replicas[:2] {
+		require.NoError(t, r.Disk.RemoveAll(shardtest.DataDirectory+"/journal"))
+	}
+	s.Start(0, 1, 2)
+	s.WaitUntil("the shard asks for --from-parts", func(context.Context) error {
+		if reason := s.Replicas[0].GetStatus().Reason; !strings.Contains(reason, replication.JournalsLostReason) {
+			return fmt.Errorf("reason %q", reason)
+		}
+		return nil
+	})
+	s.Restore(shard.RestoreOptions{FromParts: true})
+	s.Insert(1)
+	s.Verify(shardtest.ListShares(0, 1))
 }

@@ -98,6 +98,9 @@ func Decide(evidence Evidence) Decision {
 	// An empty or old disk can have been one of two holders, and nothing shows that the other one is not an old copy too.
 	case replicas.voters == manifest.AllReplicas:
 	case hasAllReports && (assumedLost != 0 && (replicas.voters|assumedLost).Len() >= quorumSize || !replicas.hasJournal):
+	// The only voter has missed the group's start. Its empty journal says no more than a lost one.
+	case hasAllReports && replicas.voters.Len() == 1 && decision.Adopted.Index == 0 && (evidence.IsStarted || replicas.hasFiles):
+		replicas.hasJournal = false
 	default:
 		decision.WaitingFor = cmp.Or(manifest.AllReplicas&^replicas.all&^assumedLost, manifest.AllReplicas&^replicas.voters)
 		decision.BlockingReason = evidence.describeInsufficientReports(decision, replicas, rollbackRisk)

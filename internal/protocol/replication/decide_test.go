@@ -26,6 +26,7 @@ func TestDecide(t *testing.T) {
 	withLaterFile := createReport(Unverified, 5)
 	withLaterFile.NewestFile = manifest.Position{Epoch: 1, Index: 6}
 	empty, filesOnly := &Report{Process: 1, DiskID: 9}, &Report{Process: 1, DiskID: diskID, HasFiles: true}
+	missedStart := &Report{Process: 1, DiskID: diskID, State: Unverified}
 	untouched, restored, stale := createImage(5, true), createImage(5, false), createImage(3, false)
 	wiped, newer := &registry.Image{Problem: registry.ErrMissing}, &registry.Image{Problem: manifest.ErrUnknownVersion}
 	for name, test := range map[string]struct {
@@ -58,6 +59,10 @@ func TestDecide(t *testing.T) {
 		"no journal":                       {reports{filesOnly, filesOnly, empty}, wiped, RestoreCommand{}, JournalsLostReason},
 		"from parts":                       {reports{filesOnly, filesOnly, empty}, restored, RestoreCommand{FromParts: true}, "parts, uncertain"},
 		"from parts keeps the registry":    {reports{filesOnly, filesOnly, empty}, untouched, RestoreCommand{FromParts: true}, "registry, uncertain"},
+		"only journal is empty":            {reports{filesOnly, filesOnly, missedStart}, restored, RestoreCommand{}, JournalsLostReason},
+		"empty journal and from parts":     {reports{filesOnly, filesOnly, missedStart}, wiped, RestoreCommand{FromParts: true}, "parts, uncertain"},
+		"empty journal and a registry":     {reports{filesOnly, filesOnly, missedStart}, untouched, RestoreCommand{}, "registry, uncertain"},
+		"empty journal and an absent one":  {reports{filesOnly, nil, missedStart}, wiped, RestoreCommand{FromParts: true}, "may lack saved inserts"},
 		"from parts on empty disks":        {reports{empty, empty, empty}, untouched, RestoreCommand{FromParts: true}, "gives up all rows"},
 	} {
 		decision := Decide(Evidence{Reports: test.reports, Names: [...]string{"r1", "r2", "r3"}, Image: test.image, Command: &test.command})
