@@ -59,7 +59,7 @@ its checkpoint at that time, and would need the same flags. It would not have ac
 | A command that stalled at the checkpoint reported "0 parts have one copy". | It names the bytes that the checkpoint lacks. |
 
 P1, P2, P3 and P5 are unchanged. P4 is narrower: "one journal or the registry must survive" now needs a registry with a whole checkpoint. Until then `--from-parts` cannot tell
-whether files are missing, and `--assume-lost` can fork the group where the registry would have kept every entry. `restore --dry-run` still counts a partial registry as intact.
+whether files are missing, and `--assume-lost` can fork the group where the registry would have kept every entry. `restore --dry-run` names a partial checkpoint as the registry's problem.
 
 | Run, with the fixes | Result |
 | --- | --- |

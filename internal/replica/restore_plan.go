@@ -145,12 +145,17 @@ func (r *restoreRun) collectEvidence(ctx context.Context, request evidenceReques
 
 // waitForDecision gives a replica that is starting as long to answer as the restore itself would.
 func (r *restoreRun) waitForDecision(ctx context.Context) (replication.Evidence, replication.Decision, error) {
-	for {
+	for isRepeated := false; ; {
 		reports := r.collectEvidence(ctx, evidenceRequest{}).reports
 		// The registry is read last, or the appends of a working leader would make it look stale.
 		image, err := r.host.registry.ReadImage(ctx, r.id)
 		if err != nil {
 			return replication.Evidence{}, replication.Decision{}, errcode.New(errcode.KeeperException, "read the registry: %w", err)
+		}
+		// The first repetition needs no time limit, because one slow read can exceed it.
+		if r.haveReportsExpired(ctx, reports) && (!isRepeated || time.Since(r.startedAt) <= blockedTimeout) {
+			isRepeated = true
+			continue
 		}
 		evidence := replication.Evidence{Reports: reports, Names: r.host.names, Image: image, Command: r.command,
 			IsEtcdExternal: r.host.config.Topology.IsEtcdExternal}
@@ -161,6 +166,17 @@ func (r *restoreRun) waitForDecision(ctx context.Context) (replication.Evidence,
 			return evidence, decision, nil
 		}
 	}
+}
+
+// haveReportsExpired reports whether a replica has changed its epoch or its state since reports. A dry run claims no epoch, so
+// an election can complete before its read of the registry, which would then look like that of a clone.
+func (r *restoreRun) haveReportsExpired(ctx context.Context, reports [topology.ReplicaCount]*replication.Report) bool {
+	for replica, later := range r.collectEvidence(ctx, evidenceRequest{}).reports {
+		if earlier := reports[replica]; earlier != nil && later != nil && (earlier.Last.Epoch != later.Last.Epoch || earlier.State != later.State) {
+			return true
+		}
+	}
+	return false
 }
 
 // planRestore reports what replication.Decide and inventory.FindLosses would make a restore do, and changes nothing.
@@ -178,6 +194,9 @@ func (r *restoreRun) planRestore(ctx context.Context) (*shard.RestoreResponse, e
 	report.DryRun = true
 	if decision.BlockingReason != "" {
 		return &shard.RestoreResponse{Report: &report, Code: errcode.TableIsReadOnly, Message: decision.BlockingReason}, nil
+	}
+	if decision.Source == replication.FromRegistry && image.Head.IsPartial {
+		report.RegistryProblem = registry.ErrPartial.Error()
 	}
 	if decision.Source == replication.FromJournal && decision.Replica != h.node.Replica {
 		return &shard.RestoreResponse{Redirect: h.names[decision.Replica]}, nil

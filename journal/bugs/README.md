@@ -254,7 +254,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-43](HANG-43.md): A failing salvage after ATTACH PARTITION refuses reads of all partitions
 - [HANG-44](HANG-44.md): A restore of 333 shards on one machine does not finish
 - [HANG-45](HANG-45.md): A coordinator of an earlier ensemble joined the new one with its log
-- [HANG-46](HANG-46.md): `--from-parts` waits if one replica had not started the table
+- [HANG-46](HANG-46.md): `--from-parts` waited if one replica had not started the table
 - [late-append-after-handover](../late-append-after-handover.md): A late append undid a handover
 
 ## Other broken promises
@@ -302,6 +302,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-45](OTHER-45.md): `status` was `HEALTHY` with a cut link between two followers
 - [OTHER-60](OTHER-60.md): An acknowledged insert was listed as `unlogged`
 - [OTHER-61](OTHER-61.md): A native insert panicked while the catalog was unavailable
+- [OTHER-62](OTHER-62.md): A dry run beside an election took the registry for that of a clone
 - [killed-ddl](../killed-ddl.md): A killed DDL statement got a retryable code
 
 ## Faulty checks
