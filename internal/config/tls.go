@@ -47,7 +47,7 @@ func (c *Config) LoadMemberTLS() (*tls.Config, error) {
 		ServerName:   auth.MemberName,
 		ClientCAs:    authorities,
 		ClientAuth:   tls.RequireAndVerifyClientCert,
-		// Connections are pooled, so tickets save little, and small first records only add system calls.
+		// Only package peer resumes sessions, with keys of its own. Small first records only add system calls.
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}, nil

@@ -80,6 +80,7 @@ type nodeState struct {
 // NewClient returns a client that connects on demand.
 func NewClient(config ClientConfig) *Client {
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
+	config.TLS = enableResumption(config.TLS)
 	ctx, cancel := context.WithCancel(context.Background())
 	client := &Client{config: config, ctx: ctx, cancel: cancel}
 	client.nodes.Store(&map[string]*nodeState{})

@@ -72,6 +72,7 @@ func NewServer(config ServerConfig) *Server {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
+	config.TLS = enableResumption(config.TLS)
 	ctx, cancel := context.WithCancel(context.Background())
 	handshakes := clientconn.NewLimiter(cmp.Or(config.HandshakeLimit, math.MaxInt), config.Logger.With("port", "peer"))
 	return &Server{config: config, ctx: ctx, cancel: cancel, handshakes: handshakes,

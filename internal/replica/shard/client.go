@@ -24,8 +24,14 @@ const (
 	// writeRetryWindow and readRetryWindow are how long a request waits for a failover to end.
 	writeRetryWindow = 5 * time.Second
 	readRetryWindow  = 700 * time.Millisecond
-	retryInterval    = 20 * time.Millisecond
+	// The pause before a retry is minRetryInterval, or the age of the request over retryAgeDivisor. An outage so gets
+	// 37 attempts from each request instead of 250, and delays it by at most an eighth.
+	minRetryInterval = 20 * time.Millisecond
+	retryAgeDivisor  = 8
 	discoveryTimeout = time.Second
+	// A delegate has discoveryHedgeDelay for a discovery, and probeHedgeDelay for AskReplicas, whose callers wait for 500 ms.
+	discoveryHedgeDelay = 500 * time.Millisecond
+	probeHedgeDelay     = 250 * time.Millisecond
 	// localDiscoveryTimeout is how long the node's own replica can take before all three are asked.
 	localDiscoveryTimeout = 10 * time.Millisecond
 	// discoveryGrace is how long discovery waits for the third replica once two know no leader.
@@ -50,6 +56,7 @@ type Client struct {
 	routeChecks      sync.Map // The names of the replicas whose relay is being checked.
 	discoveries      singleflight.Group
 	replicaQueries   singleflight.Group
+	delegations      singleflight.Group
 	backlogPolls     singleflight.Group
 	pendingTransfers sync.Map // Node name to *pendingTransfers.
 }
@@ -108,23 +115,24 @@ func (c *Client) submit(ctx context.Context, group manifest.GroupID, request rep
 
 // call repeats an idempotent request while it fails briefly, for at most window.
 func (c *Client) call(ctx context.Context, group manifest.GroupID, request replication.Request, window time.Duration) (replication.Reply, error) {
-	for deadline := time.Now().Add(window); ; {
+	for startTime := time.Now(); ; {
 		reply := c.submit(ctx, group, request)
 		if reply.Outcome == replication.Done {
 			return reply, nil
 		}
-		if !waitToRetry(ctx, reply, deadline) {
+		if !waitToRetry(ctx, reply, startTime, window) {
 			return reply, c.getError(group, reply)
 		}
 	}
 }
 
 // waitToRetry reports whether a request that failed with reply should be tried again, after a pause.
-func waitToRetry(ctx context.Context, reply replication.Reply, deadline time.Time) bool {
+func waitToRetry(ctx context.Context, reply replication.Reply, startTime time.Time, window time.Duration) bool {
+	age := time.Since(startTime)
 	if reply.Outcome == replication.Outdated {
-		return ctx.Err() == nil && time.Now().Before(deadline)
+		return ctx.Err() == nil && age < window
 	}
-	return reply.IsTransient && time.Now().Before(deadline) && wait.Sleep(ctx, retryInterval)
+	return reply.IsTransient && age < window && wait.Sleep(ctx, max(minRetryInterval, min(age/retryAgeDivisor, window-age)))
 }
 
 func (c *Client) getError(group manifest.GroupID, reply replication.Reply) error {

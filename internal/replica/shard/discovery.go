@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -30,24 +31,16 @@ func (c *Client) queryReplicas(group manifest.GroupID, excluded string) discover
 		result.refusal.Message = "this node's configuration lacks the shard"
 		return result
 	}
-	type answer struct {
-		node  string
-		reply *replication.Reply
-	}
-	answers, pendingCount := make(chan answer, topology.ReplicaCount), 0
-	for _, node := range c.topology.GetReplicas(group.Shard) {
-		if node.Name == excluded {
-			continue
-		}
-		pendingCount++
-		go func() { answers <- answer{node.Name, c.queryReplica(group, node.Name)} }()
+	answers, pendingCount := c.askReplicas(group, excluded, discoveryHedgeDelay), topology.ReplicaCount
+	if excluded != "" {
+		pendingCount--
 	}
 	var grace <-chan time.Time
 	for ; pendingCount > 0 && result.leader == ""; pendingCount-- {
 		select {
 		case next := <-answers:
-			if next.reply != nil {
-				result.add(next.node, next.reply)
+			if next.Reply != nil {
+				result.add(next.Node, next.Reply)
 			}
 			if pendingCount == 2 && result.responder != "" {
 				grace = time.After(discoveryGrace)
@@ -57,6 +50,23 @@ func (c *Client) queryReplicas(group manifest.GroupID, excluded string) discover
 		}
 	}
 	return result
+}
+
+// askReplicasDirectly is askReplicas without a delegate.
+func (c *Client) askReplicasDirectly(group manifest.GroupID, excluded string) <-chan replicaAnswer {
+	answers := make(chan replicaAnswer, topology.ReplicaCount)
+	var finishedCount atomic.Int32
+	for _, node := range c.topology.GetReplicas(group.Shard) {
+		go func() {
+			if node.Name != excluded {
+				answers <- replicaAnswer{node.Name, c.queryReplica(group, node.Name)}
+			}
+			if finishedCount.Add(1) == topology.ReplicaCount {
+				close(answers)
+			}
+		}()
+	}
+	return answers
 }
 
 // queryReplica returns what one replica says about the leader of group, or nil if it does not answer.
@@ -114,12 +124,12 @@ func (c *Client) findLeader(group manifest.GroupID) (string, replication.Reply) 
 
 // GetLeader returns the node that was last known to lead group. It waits for a failover to end.
 func (c *Client) GetLeader(ctx context.Context, group manifest.GroupID) (string, error) {
-	for deadline := time.Now().Add(writeRetryWindow); ; {
+	for startTime := time.Now(); ; {
 		leader, refusal := c.findLeader(group)
 		if leader != "" {
 			return leader, nil
 		}
-		if !waitToRetry(ctx, refusal, deadline) {
+		if !waitToRetry(ctx, refusal, startTime, writeRetryWindow) {
 			return "", c.getError(group, refusal)
 		}
 	}

@@ -144,7 +144,7 @@ func getOutcome(result insertion.Result) Outcome {
 }
 
 func (i *insertRun) run(ctx context.Context) error {
-	var deadline time.Time
+	var firstFailureTime time.Time
 	for {
 		reply, err := i.attempt(ctx)
 		if err == nil && reply.Outcome == replication.Done {
@@ -153,10 +153,10 @@ func (i *insertRun) run(ctx context.Context) error {
 		if err == nil && i.waitForMerges(ctx, reply) {
 			continue
 		}
-		if deadline.IsZero() {
-			deadline = time.Now().Add(writeRetryWindow)
+		if firstFailureTime.IsZero() {
+			firstFailureTime = time.Now()
 		}
-		if err == nil && waitToRetry(ctx, reply, deadline) {
+		if err == nil && waitToRetry(ctx, reply, firstFailureTime, writeRetryWindow) {
 			continue
 		}
 		if err != nil && !i.decisions.IsUnknown() {

@@ -61,16 +61,14 @@ func (c *Client) CheckLeader(group manifest.GroupID) error {
 	return nil
 }
 
-// AskReplicas asks each replica of group who leads. The channel gets the answers, and is closed after the last answer or failure.
+// AskReplicas asks the replicas of group who leads. The channel gets the answers, and is closed after the last answer or failure.
+// It can omit the others once the leader has answered.
 func (c *Client) AskReplicas(group manifest.GroupID) <-chan insertqueue.Answer {
-	replies, answers := make(chan *replication.Reply), make(chan insertqueue.Answer, topology.ReplicaCount)
-	for _, node := range c.topology.GetReplicas(group.Shard) {
-		go func() { replies <- c.queryReplica(group, node.Name) }()
-	}
+	answers := make(chan insertqueue.Answer, topology.ReplicaCount)
 	go func() {
 		defer close(answers)
-		for range topology.ReplicaCount {
-			if reply := <-replies; reply != nil {
+		for answer := range c.askReplicas(group, "", probeHedgeDelay) {
+			if reply := answer.Reply; reply != nil {
 				answers <- insertqueue.Answer{Code: reply.Code, IsTransient: reply.IsTransient, LacksOnlyReplica: reply.LacksOnlyReplica, Rates: reply.Rates}
 			}
 		}

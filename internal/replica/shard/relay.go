@@ -36,8 +36,9 @@ type restoreRelayRequest struct {
 	Request  *RestoreRequest
 }
 
-// HandleRelays lets other nodes reach a replica through server. A request is relayed at most once.
+// HandleRelays lets other nodes reach a replica through server. A request is relayed at most once. It follows SetLocalReplica.
 func (c *Client) HandleRelays(server *peer.Server) {
+	delegateMethod.Handle(server, c.handleDelegation)
 	relayMethod.Handle(server, func(ctx context.Context, relayed *relayRequest) (*replication.Reply, error) {
 		return SubmitMethod.Call(ctx, c.peers, relayed.NodeName, relayed.Request)
 	})

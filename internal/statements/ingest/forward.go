@@ -28,6 +28,9 @@ const (
 	maxForwardedBytes = 256 << 10
 	// forwardHedgeDelay is the silence of the leader after which the receiving node also tries by itself.
 	forwardHedgeDelay = 300 * time.Millisecond
+	// hedgeDelayPerShard lengthens it. That attempt needs connections to all three replicas, and the larger the cluster, the
+	// more of them, and of the forwards, begin with a handshake.
+	hedgeDelayPerShard = 2 * time.Millisecond
 	// defaultLateForwardTimeout bounds the further wait for a forward whose leader has answered the node's own attempt.
 	defaultLateForwardTimeout = 5 * time.Second
 )
@@ -105,7 +108,7 @@ func (s *Service) commitBuffered(request *commitRequest) outcome {
 	defer cancel()
 	request.isSelected = true
 	results := s.startForward(ctx, leader, request)
-	forwarded := waitForForward(results, forwardHedgeDelay)
+	forwarded := waitForForward(results, forwardHedgeDelay+hedgeDelayPerShard*time.Duration(request.Table.ShardCount))
 	if forwarded.isAnswered {
 		if errcode.Get(forwarded.err).IsRetryable() {
 			s.config.Shards.ForgetLeader(group)

@@ -1,0 +1,118 @@
+package shard
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+)
+
+const (
+	// maxDirectShardCount is the largest cluster whose nodes soon have sessions to all others. In a larger one, most
+	// rounds of questions would cost three handshakes, so one replica, the delegate, asks the other two.
+	maxDirectShardCount = 48
+	// delegateTimeout ends a call that its rounds no longer wait for. That closes its connection.
+	delegateTimeout = 3 * time.Second
+)
+
+// delegateMethod answers with a []replicaAnswer. It is a stream, so that the insert that follows can use its connection.
+var delegateMethod = peer.NewStreamMethod[delegateRequest]("group.ask_replicas")
+
+type delegateRequest struct {
+	Table    string
+	Excluded string // A replica that is not asked, or empty.
+}
+
+// replicaAnswer is what one replica says about its leader.
+type replicaAnswer struct {
+	Node  string
+	Reply *replication.Reply // nil if the replica has not answered.
+}
+
+func (a replicaAnswer) isFromLeader() bool { return a.Reply != nil && a.Reply.Epoch != 0 }
+
+// askReplicas returns a channel with one answer for each replica of group except excluded, which is closed after the last. Above
+// maxDirectShardCount, a delegate has hedgeDelay to answer for all, and the replicas that it has not waited for are then omitted.
+func (c *Client) askReplicas(group manifest.GroupID, excluded string, hedgeDelay time.Duration) <-chan replicaAnswer {
+	if local := c.local.Load(); c.topology.GetShardCount() <= maxDirectShardCount || local != nil && local.node.Shard == group.Shard {
+		return c.askReplicasDirectly(group, excluded)
+	}
+	answers := make(chan replicaAnswer, topology.ReplicaCount)
+	go func() {
+		defer close(answers)
+		// A delegate that reaches no other replica can be the only one that is cut off.
+		if delegated := c.askDelegate(group, excluded, hedgeDelay); len(delegated) >= 2 || slices.ContainsFunc(delegated, replicaAnswer.isFromLeader) {
+			for _, answer := range delegated {
+				answers <- answer
+			}
+			return
+		}
+		for answer := range c.askReplicasDirectly(group, excluded) {
+			answers <- answer
+		}
+	}()
+	return answers
+}
+
+// askDelegate returns nil if the delegate fails, or is silent for timeout. It prefers the replica that usually leads.
+func (c *Client) askDelegate(group manifest.GroupID, excluded string, timeout time.Duration) []replicaAnswer {
+	replicas := c.topology.GetReplicas(group.Shard)
+	for offset := range replicas {
+		nodeName := replicas[(group.GetPreferredLeader()+offset)%len(replicas)].Name
+		if nodeName == excluded || c.peers.IsSuspected(nodeName) {
+			continue
+		}
+		select {
+		case result := <-c.delegations.DoChan(group.Table+"/"+nodeName+"/"+excluded, func() (any, error) {
+			return c.callDelegate(nodeName, &delegateRequest{Table: group.Table, Excluded: excluded}), nil
+		}):
+			return result.Val.([]replicaAnswer)
+		case <-time.After(timeout):
+			return nil
+		}
+	}
+	return nil
+}
+
+func (c *Client) callDelegate(nodeName string, request *delegateRequest) (answers []replicaAnswer) {
+	ctx, cancel := context.WithTimeout(context.Background(), delegateTimeout)
+	defer cancel()
+	stream, err := delegateMethod.OpenBuffered(ctx, c.peers, nodeName, request)
+	if err != nil {
+		return nil
+	}
+	defer stream.Close()
+	if stream.Receive(&answers) != nil || stream.Wait() != nil || len(answers) > topology.ReplicaCount {
+		return nil
+	}
+	return answers
+}
+
+// handleDelegation sends the answers up to that of a leader. It gives the third replica discoveryGrace.
+func (c *Client) handleDelegation(ctx context.Context, request *delegateRequest, stream *peer.Stream) error {
+	local := c.local.Load()
+	if reply, err := local.submit(ctx, &SubmitRequest{Table: request.Table}); err == nil && reply.Epoch != 0 {
+		return stream.Send([]replicaAnswer{{local.node.Name, reply}})
+	}
+	var answers []replicaAnswer
+	var grace <-chan time.Time
+	channel := c.askReplicasDirectly(manifest.GroupID{Table: request.Table, Shard: local.node.Shard}, request.Excluded)
+	for isOpen := true; isOpen && !slices.ContainsFunc(answers, replicaAnswer.isFromLeader); {
+		var answer replicaAnswer
+		select {
+		case answer, isOpen = <-channel:
+		case <-grace:
+			isOpen = false
+		}
+		if answer.Reply != nil {
+			if answers = append(answers, answer); len(answers) == 2 {
+				grace = time.After(discoveryGrace)
+			}
+		}
+	}
+	return stream.Send(answers)
+}
