@@ -50,6 +50,8 @@ type DrainOptions struct {
 	SkipsUnavailable bool
 	// RefusesDetached fails if queued rows are detached, because those are not delivered.
 	RefusesDetached bool
+	// MinimumVersion also includes the inserts that a shard queues until it has logged that table version.
+	MinimumVersion uint64
 }
 
 // DrainQueues returns once the shards of table have delivered the inserts that they had queued before the call.
@@ -61,8 +63,8 @@ func (h *Host) DrainQueues(ctx context.Context, table *schema.Table, options Dra
 	shards, home := insertqueue.ListDeliveringShards(table, home)
 	return cmp.Or(wait.RunAll(maxParallelQueueReads, len(shards), func(index int) error {
 		group := manifest.GroupID{Table: table.UUID, Shard: shards[index]}
-		poll, err := h.config.Shards.ReadBacklogs(ctx, group)
-		for startTime := time.Now(); err != nil && !options.SkipsUnavailable; poll, err = h.config.Shards.ReadBacklogs(ctx, group) {
+		poll, err := h.readBacklogsAt(ctx, group, options.MinimumVersion)
+		for startTime := time.Now(); err != nil && !options.SkipsUnavailable; poll, err = h.readBacklogsAt(ctx, group, options.MinimumVersion) {
 			if time.Since(startTime) > backlogReadTimeout || !wait.Sleep(ctx, syncRetryDelay) {
 				return errcode.New(errcode.Get(err), "%w", &insertqueue.UnknownBacklogError{Shard: group.Shard, Cause: err})
 			}
@@ -81,6 +83,14 @@ func (h *Host) DrainQueues(ctx context.Context, table *schema.Table, options Dra
 		}
 		return nil
 	})...)
+}
+
+func (h *Host) readBacklogsAt(ctx context.Context, group manifest.GroupID, minimumVersion uint64) (shard.BacklogPoll, error) {
+	poll, err := h.config.Shards.ReadBacklogs(ctx, group)
+	if err == nil && poll.Version < minimumVersion {
+		err = errcode.New(errcode.TableIsReadOnly, "it has logged table version %d, expected at least %d", poll.Version, minimumVersion)
+	}
+	return poll, err
 }
 
 // ListOwnBarriers returns the arguments of WaitForDeliveries for a read of this node's shard alone.

@@ -131,12 +131,7 @@ func TestViewCountsInsertQueuedAcrossArchiveAndExpiry(t *testing.T) {
 	lateProxy.disconnect()
 	insertCount += f.enqueueInShard(f.ListReplicas(1)[1], "late", 1, 3)
 	earlyProxy.connect(t)
-	clustertest.WaitUntil(t, "the expiry has returned, or waits for the queue again", func() error {
-		if drainID := f.findWaitingDrain(); len(expiryResult) == 0 && (drainID == "" || drainID == firstDrainID) {
-			return errors.New("the statement runs, and no second drain waits")
-		}
-		return nil
-	})
+	f.waitForDrain(expiryResult, firstDrainID)
 	lateProxy.connect(t)
 	require.NoError(t, <-expiryResult)
 	f.requireResult("SELECT sum(total) FROM totals", fmt.Sprint(2*insertCount))

@@ -63,18 +63,11 @@ func TestDDLAppliesToQueuedRows(t *testing.T) {
 	f.commitDDL("TRUNCATE TABLE events")
 	f.enqueue("dropped", 3, 4)
 	f.commitDDL("ALTER TABLE events DROP PARTITION 0")
-	f.enqueue("detached", 5, 6)
-	f.commitDDL("ALTER TABLE events DETACH PARTITION 0")
 	f.commitDDL("ALTER TABLE events ADD COLUMN weight UInt64 DEFAULT 10")
 	f.enqueue("kept", 7, 8)
 	f.startNodes(f.home...)
-	f.requireResult(selectBatches, "detached\t[5]\ndropped\t[3]\nkept\t[7,8]")
-	for _, statement := range []string{"ALTER TABLE events ON CLUSTER default FREEZE WITH NAME 'backup'", "DELETE FROM events WHERE id = 6"} {
-		f.requireError(client.Request{Query: statement}, errcode.BadArguments, "partition ID 0 was detached while")
-	}
-	f.query("ALTER TABLE events ATTACH PARTITION 0")
-	f.requireResult(selectBatches, "detached\t[5,6]\ndropped\t[3]\nkept\t[7,8]")
-	f.requireResult("SELECT sum(weight) FROM events", "50")
+	f.requireResult(selectBatches, "dropped\t[3]\nkept\t[7,8]")
+	f.requireResult("SELECT sum(weight) FROM events", "30")
 	f.save("dropped", 3, 4)
 	f.requireResult("SELECT arraySort(groupArray(id)) FROM events WHERE batch = 'dropped'", "[3,4]")
 }

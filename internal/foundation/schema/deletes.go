@@ -18,8 +18,19 @@ type Expiry struct {
 	FunctionVersion int    `json:"function_version"`
 	// EndVersion, if not 0, spares the inserts from this version on, because a materialized view derives its rows from them.
 	EndVersion uint64 `json:"end_version,omitempty"`
-	// DetachVersions spares the rows that were detached: by partition ID, the inserts below a version. The empty ID stands for all others.
-	DetachVersions map[string]uint64 `json:"detach_versions,omitempty"`
+	// DetachVersions spares the rows that were detached.
+	DetachVersions DetachVersions `json:"detach_versions,omitempty"`
+}
+
+// DetachVersions has, by partition ID, the table version below which its inserts are detached. The empty ID stands for all others.
+type DetachVersions map[string]uint64
+
+// Get returns the version of a partition, which is 0 unless its last detach has no attach after it.
+func (v DetachVersions) Get(partitionID string) uint64 {
+	if version, isListed := v[partitionID]; isListed {
+		return version
+	}
+	return v[""]
 }
 
 // Deletes is the state of the deletes of a table.

@@ -68,6 +68,7 @@ func (r Rollup) GetArchiveToken(shard, slice int) string {
 }
 
 // Seal refuses the inserts into some partitions of a source from Version, so that a drop can follow their archive.
+// In any other table it only keeps them out of the insert queue, so that a detach can follow their delivery.
 type Seal struct {
 	Version      uint64   `json:"version"`
 	PartitionIDs []string `json:"partition_ids"` // The empty ID stands for all.

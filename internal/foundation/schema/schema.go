@@ -97,6 +97,8 @@ type Table struct {
 	Deduplication Deduplication `json:"deduplication,omitzero"`
 	// Streams follows from the entries of the catalog, and is absent from the definition that a shard logs. See GetStreamCatalog.
 	Streams StreamCatalog `json:"-"`
+	// DetachVersions follows from the entries too.
+	DetachVersions DetachVersions `json:"-"`
 	// RequiresBackupList has no effect. The definitions of 76083bc have it.
 	RequiresBackupList bool `json:"requires_backup_list,omitempty"`
 	// RequiresTargetScope is set for a Distributed table from cluster format version 4. A read or a removal that names its

@@ -21,11 +21,11 @@ import (
 // maximumArchiveAttempts bounds the archives of one statement and one source. Another statement can void one.
 const maximumArchiveAttempts = 5
 
-// executeWithArchives runs a statement of the catalog, after the archives that it needs.
+// executeWithArchives runs a statement of the catalog, after the archives and the deliveries of queued inserts that it needs.
 func (e *Engine) executeWithArchives(ctx context.Context, statement sql.Statement, database string) error {
-	wrapped, attemptCounts := &ddl.AfterArchives{Statement: statement, Versions: map[string]uint64{}, CheckedSeals: map[string]uint64{}}, map[string]int{}
-	for {
-		err := e.config.Catalog.Execute(ctx, wrapped, database)
+	wrapped := &ddl.AfterArchives{Statement: statement, Versions: map[string]uint64{}, CheckedSeals: map[string]uint64{}, DrainedVersions: map[string]uint64{}}
+	for attemptCounts := map[string]int{}; ; {
+		err := e.executeAfterDeliveries(ctx, wrapped, database)
 		needed, isNeeded := errors.AsType[*ddl.ArchiveNeededError](err)
 		if !isNeeded {
 			return err
@@ -49,7 +49,7 @@ func (e *Engine) executeWithArchives(ctx context.Context, statement sql.Statemen
 			}
 		}
 		if archiveError != nil {
-			e.releaseSeal(ctx, needed)
+			e.releaseSeal(ctx, source.UUID, needed.SealedPartitionIDs)
 			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 				return errcode.New(errcode.TableIsReadOnly, "the statement was not executed: %v, which needs every replica, and has not finished in time; "+
 					"an archive that has begun continues, so repeat the statement later: %v", err, archiveError)
@@ -79,7 +79,7 @@ func (e *Engine) sealArchivedPartitions(ctx context.Context, needed *ddl.Archive
 	}
 	version, err := e.checkSeal(ctx, source.UUID)
 	if version == 0 {
-		e.releaseSeal(ctx, needed)
+		e.releaseSeal(ctx, source.UUID, needed.SealedPartitionIDs)
 	}
 	return version, err
 }
@@ -104,10 +104,10 @@ func (e *Engine) checkSeal(ctx context.Context, sourceUUID string) (uint64, erro
 }
 
 // releaseSeal admits inserts again after a statement has failed. If that fails too, RunArchives does it later.
-func (e *Engine) releaseSeal(ctx context.Context, needed *ddl.ArchiveNeededError) {
+func (e *Engine) releaseSeal(ctx context.Context, tableUUID string, partitionIDs []string) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), archiveCheckInterval)
 	defer cancel()
-	if source, err := e.findDefinition(needed.Source.UUID); err == nil && source.Seal != nil && slices.Equal(source.Seal.PartitionIDs, needed.SealedPartitionIDs) {
+	if source, err := e.findDefinition(tableUUID); err == nil && source.Seal != nil && slices.Equal(source.Seal.PartitionIDs, partitionIDs) {
 		_ = e.removeSeal(ctx, source)
 	}
 }
@@ -181,7 +181,7 @@ func (e *Engine) executeArchiveStep(ctx context.Context, step ddl.ArchiveStep) e
 		return err
 	}
 	e.config.Logger.Warn("a step of an archive is unfinished", "table_uuid", step.SourceUUID, "action", step.Action, "error", err)
-	return errcode.New(errcode.TableIsReadOnly, "the catalog or a shard has not confirmed the step %q of the archive; see the log of %s", step.Action, e.node.Name)
+	return errcode.New(errcode.TableIsReadOnly, "the catalog or a shard has not confirmed the preparatory step %q; see the log of %s", step.Action, e.node.Name)
 }
 
 func (e *Engine) removeSeal(ctx context.Context, source *schema.Table) error {

@@ -48,7 +48,7 @@ func (e *Engine) RunArchives(ctx context.Context, delayedExpiries <-chan string)
 		state := e.config.Catalog.GetState()
 		maps.DeleteFunc(clocks, func(uuid string, _ *archiveClock) bool { return state.FindTableByUUID(uuid) == nil })
 		for _, source := range state.ListStoredTables() {
-			if !source.IsRollupSource() {
+			if !source.IsRollupSource() && source.Seal == nil {
 				continue
 			}
 			if clocks[source.UUID] == nil {

@@ -2,11 +2,14 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/query"
 )
 
@@ -16,6 +19,41 @@ func (e *Engine) waitForQueue(ctx context.Context, table *schema.Table, options 
 		return err
 	}
 	return e.config.Host.DrainQueues(ctx, table, options)
+}
+
+// executeAfterDeliveries runs a statement of the catalog, once the queues have delivered the inserts that it concerns.
+func (e *Engine) executeAfterDeliveries(ctx context.Context, statement *ddl.AfterArchives, database string) error {
+	for attemptCount := 0; ; attemptCount++ {
+		err := e.config.Catalog.Execute(ctx, statement, database)
+		needed, isNeeded := errors.AsType[*ddl.QueueDrainNeededError](err)
+		if !isNeeded {
+			return err
+		}
+		if attemptCount == maximumArchiveAttempts {
+			return errcode.New(errcode.TableIsReadOnly, "the statement was not executed: %v, and other statements keep changing that table", err)
+		}
+		if statement.DrainedVersions[needed.Table.UUID], err = e.drainQueues(ctx, needed); err != nil {
+			e.releaseSeal(ctx, needed.Table.UUID, needed.SealedPartitionIDs)
+			return errcode.New(errcode.TableIsReadOnly, "the statement was not executed: %v, which needs every shard: %v", needed, err)
+		}
+	}
+}
+
+// drainQueues returns an element of ddl.AfterArchives.DrainedVersions.
+func (e *Engine) drainQueues(ctx context.Context, needed *ddl.QueueDrainNeededError) (uint64, error) {
+	// The first drain precedes the seal, which would stop the loaders for as long as a shard is down.
+	table := needed.Table
+	err := e.waitForQueue(ctx, table, replica.DrainOptions{MinimumVersion: table.Version})
+	if err != nil || needed.SealedPartitionIDs == nil {
+		return table.Version, err
+	}
+	if err := e.executeArchiveStep(ctx, ddl.ArchiveStep{SourceUUID: table.UUID, Action: ddl.AddSeal, SealedPartitionIDs: needed.SealedPartitionIDs}); err != nil {
+		return 0, err
+	}
+	if table, err = e.findDefinition(table.UUID); err != nil {
+		return 0, err
+	}
+	return table.Version, e.waitForQueue(ctx, table, replica.DrainOptions{MinimumVersion: table.Version})
 }
 
 // queueRow has Home 0 for the rejected inserts.

@@ -71,10 +71,7 @@ func GetStartVersion(d schema.Delete, partitionID string) uint64 {
 	if d.Expiry == nil {
 		return 0
 	}
-	if version, isListed := d.Expiry.DetachVersions[partitionID]; isListed {
-		return version
-	}
-	return d.Expiry.DetachVersions[""]
+	return d.Expiry.DetachVersions.Get(partitionID)
 }
 
 // AffectsPartition reports whether d can remove rows of a partition.

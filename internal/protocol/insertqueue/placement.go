@@ -48,9 +48,11 @@ func ListDeliveringShards(table *schema.Table, home int) (shards []int, backlogH
 	return shards, 0
 }
 
-// CanQueuePartition reports whether the IDs of the queued and the rejected rows of a partition are valid.
-func CanQueuePartition(home int, partitionID string) bool {
-	return manifest.IsValidPartitionID(manifest.MakeQueuedPartition(home, partitionID)) && manifest.IsValidPartitionID(manifest.MakeRejectedPartition(partitionID))
+// CanQueuePartition reports whether a shard at exactly the version of table may queue rows of a partition. Only the home can refuse the
+// retry of detached rows, and a seal precedes a detach. The IDs of the queued and the rejected rows must be valid too.
+func CanQueuePartition(table *schema.Table, home int, partitionID string) bool {
+	return table.DetachVersions.Get(partitionID) == 0 && !table.Seal.Contains(partitionID) &&
+		manifest.IsValidPartitionID(manifest.MakeQueuedPartition(home, partitionID)) && manifest.IsValidPartitionID(manifest.MakeRejectedPartition(partitionID))
 }
 
 // MaskID converts between the block ID of a token and that of its queued copy, which no lookup of the token may find.

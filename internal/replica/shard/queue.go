@@ -30,12 +30,13 @@ func (c *Client) Dequeue(ctx context.Context, group manifest.GroupID, dequeue *r
 // ReadBacklogs returns a confirmed position of group, and its insert queue there.
 func (c *Client) ReadBacklogs(ctx context.Context, group manifest.GroupID) (BacklogPoll, error) {
 	reply, err := c.call(ctx, group, replication.Request{Read: &replication.Read{ListsBacklogs: true}}, readRetryWindow)
-	return BacklogPoll{reply.Position, reply.Backlogs, reply.DetachedQueuePartition}, err
+	return BacklogPoll{reply.Position, reply.Version, reply.Backlogs, reply.DetachedQueuePartition}, err
 }
 
 // BacklogPoll is the result of ReadBacklogs.
 type BacklogPoll struct {
 	Position          manifest.Position
+	Version           uint64 // Of the table.
 	Backlogs          []insertqueue.Backlog
 	DetachedPartition string // See insertqueue.FindDetachedPartition.
 }

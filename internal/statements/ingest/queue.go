@@ -78,8 +78,10 @@ func (i *Insert) WatchShard(ctx context.Context, shardNumber int) (_ context.Con
 
 // writeOrQueue saves the rows in their home. If that is down or slow, it saves them in the queue of another shard.
 func (i *Insert) writeOrQueue(ctx context.Context, target insertid.Request) outcome {
-	isTooLong := func(partition *partitionRows) bool { return !insertqueue.CanQueuePartition(target.Shard, partition.id) } // No former home has a longer number.
-	if !i.canQueue() || slices.ContainsFunc(i.partitions, isTooLong) {
+	needsHome := func(partition *partitionRows) bool { // No former home has a longer number.
+		return !insertqueue.CanQueuePartition(i.table, target.Shard, partition.id)
+	}
+	if !i.canQueue() || slices.ContainsFunc(i.partitions, needsHome) {
 		return i.writeRows(ctx, target)
 	}
 	result := i.writeDirectly(ctx, target)

@@ -79,10 +79,10 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 	exclusions := make([]error, len(requests)) // Why an attempt left out the rows of a request.
 	mayBeWritten := make([]bool, len(requests))
 	var lastSelections []shard.Selection
-	hasForward := slices.ContainsFunc(requests, func(request *commitRequest) bool { return request.isVersionExact() })
+	isExact := slices.ContainsFunc(requests, func(request *commitRequest) bool { return request.isVersionExact() })
 	outcomes := s.config.Shards.Insert(ctx, shard.InsertRequest{
 		Table: requests[0].Table, Shard: requests[0].Shard, Blocks: blocks, PartitionIDs: partitionIDs, IsThrottled: isThrottled,
-		IsVersionExact: hasForward || requests[0].Table.Rollups != nil, // Views divide the inserts by version.
+		IsVersionExact: isExact || requests[0].Table.Rollups != nil, // Views divide the inserts by version.
 		IsBackfill:     requests[0].lane.isBulk,
 		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 			lastSelections = selections
@@ -114,7 +114,7 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 		case errcode.Is(request.err, errcode.TooFewLiveReplicas) && len(lastSelections) > 0 &&
 			!slices.ContainsFunc(lastSelections, func(selection shard.Selection) bool { return selection.Block == index }):
 			remaining = append(remaining, request) // A duplicate does not depend on the staging of the other requests.
-		case hasForward && !request.isForwarded && errcode.Is(request.err, shard.VersionPassed):
+		case isExact && !request.isForwarded && !request.isQueued() && errcode.Is(request.err, shard.VersionPassed):
 			remaining = append(remaining, request)
 		}
 	}
@@ -125,8 +125,9 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 }
 
 // isVersionExact reports whether another attempt of the same client request may have saved the rows. A drop forgets their block ID.
+// It also holds for a queued insert, which insertqueue.CanQueuePartition has admitted at one version.
 func (r *commitRequest) isVersionExact() bool {
-	return r.isForwarded || errors.Is(r.err, errWindowPassed)
+	return r.isForwarded || r.isQueued() || errors.Is(r.err, errWindowPassed)
 }
 
 // acceptSelection returns nil if the rows are to be written. It runs after the reservation: a DROP PARTITION that follows
@@ -141,7 +142,7 @@ func (r *commitRequest) acceptSelection(selection shard.Selection) error {
 		return errForwardAfterWindow
 	case len(selection.SavedPartitions) == 0 && r.HasOutdatedLookups(selection.SalvageLookupTicket), r.IsInFormerHome && !growth.HasBegun(selection):
 		return contentid.ErrLookupsOutdated
-	case slices.ContainsFunc(r.partitions, func(partition *partitionRows) bool {
+	case r.Table.IsRollupSource() && slices.ContainsFunc(r.partitions, func(partition *partitionRows) bool {
 		return r.Table.Seal.Contains(manifest.GetTargetPartition(partition.id))
 	}):
 		return errcode.New(errcode.TableIsReadOnly, "a partition of the insert is being dropped or detached; retry the insert")

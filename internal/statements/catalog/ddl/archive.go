@@ -42,6 +42,8 @@ type AfterArchives struct {
 	Versions map[string]uint64
 	// CheckedSeals has, by the UUID of a source, the version of a seal whose partitions have only archived inserts.
 	CheckedSeals map[string]uint64
+	// DrainedVersions has, by the UUID of a table, a version that each shard had logged before it delivered its insert queue.
+	DrainedVersions map[string]uint64
 }
 
 // ArchiveNeededError refuses a statement that would lose or keep rows of views that are not archived.
@@ -65,11 +67,15 @@ func (p *planner) planArchiveStep(step *ArchiveStep) error {
 	}
 	isDue := map[ArchiveAction]bool{
 		BeginArchive: source.IsRollupSource() && source.GetPendingVersion() == 0, FinishArchive: source.GetPendingVersion() == step.Version,
-		AddSeal: source.IsRollupSource(), RemoveSeal: source.Seal != nil && source.Seal.Version == step.Version,
+		AddSeal: source.IsRollupSource() || source.HasInsertQueue(), RemoveSeal: source.Seal != nil && source.Seal.Version == step.Version,
 	}
 	if isDue[step.Action] {
 		p.change.Archive = step
-		p.describeEffect("(%s the archive of the views of %s)", step.Action, GetName(source))
+		if source.IsRollupSource() {
+			p.describeEffect("(%s the archive of the views of %s)", step.Action, GetName(source))
+		} else {
+			p.describeEffect("(%s the insert queue of %s)", step.Action, GetName(source))
+		}
 	}
 	return nil
 }

@@ -153,7 +153,7 @@ func (s *State) applyChange(change *Change) {
 			updated.DetachedRows, updated.Definition.Streams = previous.DetachedRows, previous.Definition.Streams
 			updated.Definition.SkippedColumnIDs = previous.Definition.SkippedColumnIDs // The entries of format 2 lack them.
 			updated.ForeignVersions, updated.TTLReplacedAt = previous.ForeignVersions, previous.TTLReplacedAt
-			updated.Deletes = previous.Deletes
+			updated.Deletes, updated.Definition.DetachVersions = previous.Deletes, previous.Definition.DetachVersions
 			if before, after := previous.Definition, updated.Definition; before.TTL != "" && (before.TTL != after.TTL || before.TTLFunctionVersion != after.TTLFunctionVersion) {
 				updated.TTLReplacedAt = after.Version
 			}
@@ -176,6 +176,9 @@ func (s *State) applyChange(change *Change) {
 	for uuid, operations := range change.Operations {
 		s.updateTable(uuid, func(table *Table) {
 			table.Operations = append(table.Operations, operations...)
+			if slices.ContainsFunc(operations, isDetachOrAttach) {
+				table.Definition.DetachVersions = table.listDetachVersions()
+			}
 			growth.RecordOperations(table.Definition, operations)
 			table.Definition.Version = max(table.Definition.Version, operations[len(operations)-1].Version)
 		})

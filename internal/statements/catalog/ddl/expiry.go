@@ -111,11 +111,15 @@ func (p *planner) expireRows(statement *ExpireRows) error {
 	return nil
 }
 
+func isDetachOrAttach(operation manifest.PartitionOperation) bool {
+	return operation.Kind == manifest.DetachPartition || operation.Kind == manifest.AttachPartition
+}
+
 // listDetachVersions returns schema.Expiry.DetachVersions.
 func (t *Table) listDetachVersions() map[string]uint64 {
 	versions, attachVersions := map[string]uint64{}, map[string]uint64{}
 	for _, operation := range t.Operations {
-		if operation.Kind != manifest.DetachPartition && operation.Kind != manifest.AttachPartition {
+		if !isDetachOrAttach(operation) {
 			continue
 		}
 		if operation.Partition == "" {

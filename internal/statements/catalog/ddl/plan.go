@@ -56,6 +56,7 @@ type planner struct {
 	// flushedRollups must have been archived since archivedVersions, which are those of AfterArchives.
 	flushedRollups                 []schema.Rollup
 	archivedVersions, checkedSeals map[string]uint64
+	drainedVersions                map[string]uint64
 }
 
 func (p *planner) describeEffect(format string, arguments ...any) {
@@ -67,7 +68,7 @@ func (p *planner) describeEffect(format string, arguments ...any) {
 func Plan(state *State, request Request) (Entry, error) {
 	p := &planner{Request: request, state: state, change: Change{Operations: map[string][]manifest.PartitionOperation{}}}
 	if wrapped, ok := p.Statement.(*AfterArchives); ok {
-		p.Statement, p.archivedVersions, p.checkedSeals = wrapped.Statement, wrapped.Versions, wrapped.CheckedSeals
+		p.Statement, p.archivedVersions, p.checkedSeals, p.drainedVersions = wrapped.Statement, wrapped.Versions, wrapped.CheckedSeals, wrapped.DrainedVersions
 	}
 	var err error
 	switch statement := p.Statement.(type) {
@@ -116,7 +117,7 @@ func Plan(state *State, request Request) (Entry, error) {
 	}
 	p.removeDroppedRollups()
 	p.recordUsedShards()
-	if err := cmp.Or(p.checkRemovalScope(), p.requireArchives()); err != nil {
+	if err := cmp.Or(p.checkRemovalScope(), p.requireArchives(), p.requireDrainedQueues()); err != nil {
 		return Entry{}, err
 	}
 	p.change.Summary = fmt.Sprintf("%.*s", maximumSummaryLength, strings.Join(p.effects, "; "))
@@ -407,9 +408,7 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 		return nil
 	}
 	p.recordFunctionVersions(&definition, stored, hasNewTTL)
-	hasSameColumns := slices.EqualFunc(table.Definition.Columns, definition.Columns, func(a, b schema.Column) bool {
-		return a.ID == b.ID && a.Name == b.Name && a.Type.Equal(b.Type) && a.DefaultKind == b.DefaultKind && a.Expression == b.Expression
-	})
+	hasSameColumns := slices.EqualFunc(table.Definition.Columns, definition.Columns, hasSameMeaning)
 	table.Definition = &definition
 	p.putTable(table)
 	if !hasSameColumns {
