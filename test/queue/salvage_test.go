@@ -7,8 +7,10 @@ import (
 	"strings"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
@@ -46,11 +48,44 @@ func TestReplayedQueuedInsertIsNoLongerHeld(t *testing.T) {
 
 	f.query("ALTER TABLE events ATTACH PARTITION 0")
 	f.query("SYSTEM SYNC REPLICA ON CLUSTER default events")
-	for _, id := range heldIDs {
+	for _, id := range heldIDs[1:] {
 		if result := clustertest.RunCommand(t, "salvage", "replay", id, "--config", f.ConfigPath); result.ExitCode != 0 {
 			t.Fatalf("the replay of %s has exit code %d, expected 0: %s%s", id, result.ExitCode, result.Stdout, result.Stderr)
 		}
 	}
-	f.requireResult("SELECT count(), uniqExact(batch, id) FROM events", fmt.Sprintf("%d\t%[1]d", 2*insertCount))
+	holder.Kill() // It misses the last replay, and its delivery.
+	clustertest.WaitUntil(t, "the last insert is replayed", func() error {
+		clustertest.RunCommand(t, "salvage", "replay", heldIDs[0], "--config", f.ConfigPath) // It also reports the absent replica.
+		if result := f.query("SELECT count() FROM events"); result != fmt.Sprint(2*insertCount) {
+			return fmt.Errorf("the table has %s rows, expected %d", result, 2*insertCount)
+		}
+		return nil
+	})
+	f.startNodes(holder)
 	f.waitForStatus("is HEALTHY")
+	f.requireResult("SELECT count(), uniqExact(batch, id) FROM events", fmt.Sprintf("%d\t%[1]d", 2*insertCount))
+}
+
+// The restored history still has inserts in its queue that the abandoned one had delivered before a DETACH.
+func TestBackupAndDeleteRefuseDetachedQueuedRows(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	replicas := f.ListReplicas(2)
+	survivor, holder, erased := replicas[0], replicas[1], replicas[2]
+	f.killHome()
+	insertCount := f.enqueueInShard(survivor, "queued", 2)
+	survivor.Kill()
+	f.startNodes(f.home...)
+	f.query("ALTER TABLE events DETACH PARTITION 0")
+	clustertest.KillNodes(holder, erased)
+	require.NoError(t, erased.Erase())
+	_, err := f.WipeRegistry(t.Context(), "")
+	require.NoError(t, err)
+	f.startNodes(survivor, erased)
+	f.waitForSuccess("restore", "--assume-lost", holder.Name)
+	f.startNodes(holder)
+	for _, statement := range []string{"ALTER TABLE events ON CLUSTER default FREEZE WITH NAME 'backup'", "DELETE FROM events WHERE id = 2"} {
+		f.requireError(client.Request{Query: statement}, errcode.BadArguments, "partition ID 0 was detached while")
+	}
+	f.query("ALTER TABLE events ATTACH PARTITION 0")
+	f.requireResult("SELECT count() FROM events", fmt.Sprint(insertCount))
 }

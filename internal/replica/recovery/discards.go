@@ -31,6 +31,7 @@ var DiscardsMethod = peer.NewStreamMethod[string]("replica.discarded-keys")
 // discardList is the content of Config.DiscardListPath. A merged file can have inserts with different decisions, so a discard is
 // recorded for each share, by two keys. That of getCopyKey gives up the rows in the files that the operator has seen. That of
 // getShareKey only makes salvage hold them if it finds them again: on an old disk, or after a backup has returned them to the table.
+// The list also has the getReplayKey of each queued share that an operator has replayed.
 type discardList struct {
 	ShareKeys []uint64 `json:"share_keys"`
 }
@@ -44,6 +45,12 @@ func getShareKey(file *replay.File, insert replay.Insert) uint64 {
 func (g *Salvager) getCopyKey(file *replay.File, insert replay.Insert) uint64 {
 	_, formerName := splitName(g.FS.PathBase(file.Name))
 	return xxh3.HashStringSeed(formerName, getShareKey(file, insert))
+}
+
+// getReplayKey is a getCopyKey that also holds for a replica which has missed the command. The delivery of a queued share removes the
+// record by which a review would find its replay in the history. The result is stored.
+func (g *Salvager) getReplayKey(file *replay.File, insert replay.Insert) uint64 {
+	return xxh3.HashStringSeed("replayed", g.getCopyKey(file, insert))
 }
 
 func (g *Salvager) readDiscardedKeys() (map[uint64]bool, error) {
@@ -89,22 +96,30 @@ func (p *salvagePass) loadDiscards(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	peers := slices.Delete(slices.Clone(p.NodeNames[:]), p.Replica, p.Replica+1)
+	isDiscardedByPeer, err := p.fetchPeerKeys(ctx)
+	maps.Copy(isDiscarded, isDiscardedByPeer)
+	p.history.WasDiscarded = func(share replay.Share) bool { return isDiscarded[getShareKey(share.File, share.Insert)] }
+	return err
+}
+
+// fetchPeerKeys returns the keys in the discardList of each peer that answers. It fails if none does.
+func (g *Salvager) fetchPeerKeys(ctx context.Context) (map[uint64]bool, error) {
+	peers := slices.Delete(slices.Clone(g.NodeNames[:]), g.Replica, g.Replica+1)
 	peerKeys := make([][]uint64, len(peers))
 	errs := wait.RunAll(len(peers), len(peers), func(index int) error {
-		return p.Group.RunWhileReachable(ctx, slices.Index(p.NodeNames[:], peers[index]), func(ctx context.Context) (err error) {
-			peerKeys[index], err = p.fetchDiscardedKeys(ctx, peers[index])
+		return g.Group.RunWhileReachable(ctx, slices.Index(g.NodeNames[:], peers[index]), func(ctx context.Context) (err error) {
+			peerKeys[index], err = g.fetchDiscardedKeys(ctx, peers[index])
 			return err
 		})
 	})
 	if !slices.Contains(errs, nil) {
-		return fmt.Errorf("no peer has listed the discarded inserts: %w", errors.Join(errs...))
+		return nil, fmt.Errorf("no peer has listed the discarded inserts: %w", errors.Join(errs...))
 	}
+	isListed := map[uint64]bool{}
 	for _, key := range slices.Concat(peerKeys...) {
-		isDiscarded[key] = true
+		isListed[key] = true
 	}
-	p.history.WasDiscarded = func(share replay.Share) bool { return isDiscarded[getShareKey(share.File, share.Insert)] }
-	return nil
+	return isListed, nil
 }
 
 func (g *Salvager) fetchDiscardedKeys(ctx context.Context, nodeName string) (keys []uint64, err error) {

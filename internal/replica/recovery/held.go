@@ -107,7 +107,12 @@ func (p *salvagePass) openHeldFiles(ctx context.Context) (*heldSet, error) {
 		return nil, err
 	}
 	held := &heldSet{discardedKeys: map[uint64]bool{}, hasDiscardedShare: map[*replay.File]bool{}}
-	for _, name := range p.listHeldNames() {
+	names, isListedByPeer := p.listHeldNames(), map[uint64]bool(nil)
+	if slices.ContainsFunc(names, func(name string) bool { return manifest.GetQueuedHome(parseSalvageName(name).Partition) != 0 }) {
+		isListedByPeer, err = p.fetchPeerKeys(ctx) // This replica can have missed a replay.
+		p.logFailure("ask the peers for the replays of queued inserts", err)
+	}
+	for _, name := range names {
 		file, err := p.scanFile(ctx, p.FS.PathJoin(p.DetachedDirectory, name))
 		switch file.HoldReason, _ = splitName(name); {
 		case file.HoldReason == replay.Broken || part.IsDamagedContent(err):
@@ -125,6 +130,10 @@ func (p *salvagePass) openHeldFiles(ctx context.Context) (*heldSet, error) {
 				file.Evidence = replay.OnlyStaged
 			}
 			filterInserts(file, func(insert replay.Insert) bool {
+				if key := p.getReplayKey(file, insert); isDiscarded[key] || isListedByPeer[key] {
+					held.discardedKeys[key], held.hasDiscardedShare[file] = true, true
+					return false
+				}
 				key := p.getCopyKey(file, insert)
 				if isDiscarded[key] {
 					held.discardedKeys[key], held.discardedKeys[getShareKey(file, insert)], held.hasDiscardedShare[file] = true, true, true

@@ -221,19 +221,19 @@ func (p *salvagePass) offerFiles(ctx context.Context, files []*replay.File, isAp
 		selection.SavedPartitions = slices.Concat(selection.SavedPartitions, p.history.ListSettledPartitions(candidate))
 		return holdFiles(candidate)
 	}
-	var resolvedKeys []uint64 // A delivery removes the record of a queued insert, so a review would find its replay absent.
+	var replayKeys []uint64
 	p.observeSaved = func(candidate replay.Candidate) {
 		if !holdFiles(candidate) && isApproved && manifest.GetQueuedHome(candidate.Shares[0].File.Partition) != 0 {
 			for _, share := range candidate.Shares {
-				resolvedKeys = append(resolvedKeys, p.getCopyKey(share.File, share.Insert))
+				replayKeys = append(replayKeys, p.getReplayKey(share.File, share.Insert))
 			}
 		}
 	}
 	p.observeRefusal = p.observeSaved
 	replay.SortByEvidence(files)
 	conflicting, err := p.replayFiles(ctx, files)
-	if resolvedKeys != nil {
-		err = errors.Join(err, p.addDiscardedKeys(resolvedKeys))
+	if replayKeys != nil {
+		err = errors.Join(err, p.addDiscardedKeys(replayKeys))
 	}
 	for _, file := range conflicting {
 		reasons[file] = reasons[file].Join(replay.Conflict)
