@@ -82,6 +82,7 @@ type group struct {
 	blockSenders      []*blockSender // Those that follow the applied records.
 
 	downloads       suspendedDownloads // It has its own mutex.
+	readConfirmer   readConfirmer      // So has this.
 	damagedPaths    sync.Map           // Has the paths of the detached files whose content is known to be damaged.
 	digestReads     singleflight.Group // Of the restore commands.
 	registryChecker registryChecker    // It has its own mutex.

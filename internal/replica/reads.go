@@ -13,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -115,9 +116,7 @@ func (g *group) createStaleSnapshot(plannedVersion, maximumIndex uint64) (*part.
 
 func (g *group) waitForConfirmedSnapshot(ctx context.Context, options part.ReadOptions) (snapshot *part.Snapshot, err error) {
 	h := g.host
-	confirmContext, cancel := context.WithTimeout(ctx, confirmTimeout)
-	defer cancel()
-	reply, err := h.config.Shards.SubmitRead(confirmContext, g.id)
+	reply, err := g.readConfirmer.confirm(ctx, func(ctx context.Context) (replication.Reply, error) { return h.config.Shards.SubmitRead(ctx, g.id) })
 	if reply.NeedsRegistryCheck && options.WaitForLeader {
 		err = g.confirmPosition(ctx, reply.Position)
 	}

@@ -2,7 +2,6 @@ package aggregate
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"math/bits"
@@ -102,11 +101,16 @@ func (h *hyperLogLogs) addHashes(sketch *hyperLogLog, hashes []uint64) {
 // compact removes duplicate hashes, and replaces the hashes with registers if too many remain.
 func (h *hyperLogLogs) compact(sketch *hyperLogLog) (isExact bool) {
 	sketch.hashes = h.deduplicator.deduplicate(sketch.hashes)
-	if hashes := sketch.hashes; len(hashes) > h.getExactLimit() {
-		*sketch = hyperLogLog{registers: make([]uint8, 1<<h.precision)}
-		h.addHashes(sketch, hashes)
+	if len(sketch.hashes) > h.getExactLimit() {
+		h.convertToRegisters(sketch)
 	}
 	return sketch.registers == nil
+}
+
+func (h *hyperLogLogs) convertToRegisters(sketch *hyperLogLog) {
+	hashes := sketch.hashes
+	*sketch = hyperLogLog{registers: make([]uint8, 1<<h.precision)}
+	h.addHashes(sketch, hashes)
 }
 
 func (*hyperLogLogs) measureBytes(sketch *hyperLogLog) int {
@@ -118,10 +122,7 @@ func (h *hyperLogLogs) merge(target, source *hyperLogLog) {
 	if target.registers == nil && source.registers != nil {
 		*target, *source = *source, *target
 	}
-	registers := target.registers[:len(source.registers)]
-	for index, rank := range source.registers {
-		registers[index] = max(registers[index], rank)
-	}
+	raiseRegisters(target.registers, source.registers)
 	h.addHashes(target, source.hashes)
 }
 
@@ -136,11 +137,13 @@ func (h *hyperLogLogs) encodeCompacted(buffer []byte, sketch *hyperLogLog) []byt
 		return append(append(buffer, layoutHashes, h.precision), (&column.Fixed[uint64]{Values: sketch.hashes}).Bytes()...)
 	}
 	buffer = append(buffer, layoutRegisters, h.precision)
-	for ranks := sketch.registers; len(ranks) >= 4; ranks = ranks[4:] {
-		buffer = append(buffer, ranks[0]|ranks[1]<<6, ranks[1]>>2|ranks[2]<<4, ranks[2]>>4|ranks[3]<<2)
-	}
+	start := len(buffer)
+	buffer = column.Grow(buffer, h.getPackedBytes())[:start+h.getPackedBytes()]
+	packRegisters(buffer[start:], sketch.registers)
 	return buffer
 }
+
+func (h *hyperLogLogs) getPackedBytes() int { return 3 << (h.precision - 2) }
 
 // buildStates implements hashLog.buildStates.
 func (h *hyperLogLogs) buildStates(hashes []uint64, ends []uint32) column.Vector {
@@ -169,72 +172,65 @@ func (h *hyperLogLogs) buildStates(hashes []uint64, ends []uint32) column.Vector
 	return states
 }
 
-// MergeStates adds the hashes of a small state without allocating a sketch for it. A rollup consists mostly of such states.
-func (h *hyperLogLogs) MergeStates(ids []uint32, states column.Vector) error {
+// MergeStates adds each state to its group without allocating a sketch for it.
+func (h *hyperLogLogs) MergeStates(ids []uint32, states column.Vector) (err error) {
 	encoded, isString := states.(column.StringVector)
 	if !isString {
 		return h.sketches.MergeStates(ids, states)
 	}
 	defer h.deduplicator.release()
-	var source hyperLogLog
-	var buffer []uint64
 	for row, id := range ids {
-		state := encoded.Get(row)
-		usesBuffer := len(state) > 1 && state[1] == layoutHashes && !h.isEmpty(&h.groups[id])
-		if usesBuffer {
-			source.hashes = buffer
-		}
-		if err := h.decodeState(&source, state); err != nil {
+		if h.updateGroup(id, func(sketch *hyperLogLog) { err = h.decodeState(sketch, encoded.Get(row)) }); err != nil {
 			return rejectState(err)
-		}
-		if usesBuffer {
-			buffer, source.hashes = source.hashes, nil
-			h.updateGroup(id, func(sketch *hyperLogLog) { h.addHashes(sketch, buffer) })
-		} else {
-			h.mergeIntoGroup(id, &source)
 		}
 	}
 	return nil
 }
 
-func (h *hyperLogLogs) decode(sketch *hyperLogLog, layout sketchLayout, payload []byte) (err error) {
+// decode adds payload to sketch, which need not be empty.
+func (h *hyperLogLogs) decode(sketch *hyperLogLog, layout sketchLayout, payload []byte) error {
 	switch {
 	case layout != layoutHashes && layout != layoutRegisters:
-		err = rejectLayout(layout)
+		return rejectLayout(layout)
 	case payload[0] != h.precision:
-		err = fmt.Errorf("precision %d, expected %d", payload[0], h.precision)
+		return fmt.Errorf("precision %d, expected %d", payload[0], h.precision)
 	case layout == layoutHashes:
-		sketch.hashes, err = h.decodeHashes(sketch.hashes, payload[1:])
-	default:
-		sketch.registers, err = h.decodeRegisters(payload[1:])
+		return h.decodeHashes(sketch, payload[1:])
 	}
-	return err
+	return h.decodeRegisters(sketch, payload[1:])
 }
 
-// decodeHashes reuses the storage of buffer.
-func (h *hyperLogLogs) decodeHashes(buffer []uint64, data []byte) ([]uint64, error) {
+func (h *hyperLogLogs) decodeHashes(sketch *hyperLogLog, data []byte) error {
 	if len(data) == 0 || len(data)%8 != 0 || len(data)/8 > h.getExactLimit() {
-		return nil, fmt.Errorf("%d bytes of hashes, expected 1 to %d hashes of 8 bytes", len(data), h.getExactLimit())
+		return fmt.Errorf("%d bytes of hashes, expected 1 to %d hashes of 8 bytes", len(data), h.getExactLimit())
 	}
-	hashes := slices.Grow(buffer[:0], len(data)/8)[:len(data)/8]
-	for index := range hashes {
-		hashes[index] = binary.LittleEndian.Uint64(data[8*index:])
+	if h.isEmpty(sketch) {
+		sketch.hashes = make([]uint64, len(data)/8)
+		copy(column.NewFixed(sketch.hashes...).Bytes(), data)
+		return nil
 	}
-	return hashes, nil
+	var buffer [32]uint64
+	for len(data) > 0 {
+		copiedBytes := copy(column.NewFixed(buffer[:]...).Bytes(), data)
+		h.addHashes(sketch, buffer[:copiedBytes/8])
+		data = data[copiedBytes:]
+	}
+	return nil
 }
 
-func (h *hyperLogLogs) decodeRegisters(data []byte) ([]uint8, error) {
-	if expectedBytes := 3 << (h.precision - 2); len(data) != expectedBytes {
-		return nil, fmt.Errorf("%d bytes of registers, expected %d", len(data), expectedBytes)
+func (h *hyperLogLogs) decodeRegisters(sketch *hyperLogLog, data []byte) error {
+	if len(data) != h.getPackedBytes() {
+		return fmt.Errorf("%d bytes of registers, expected %d", len(data), h.getPackedBytes())
 	}
-	registers := make([]uint8, 0, 1<<h.precision)
-	for ; len(data) >= 3; data = data[3:] {
-		registers = append(registers, data[0]&63, (data[0]>>6|data[1]<<2)&63, (data[1]>>4|data[2]<<4)&63, data[2]>>2)
+	if sketch.registers == nil {
+		h.convertToRegisters(sketch)
 	}
-	if rank, maximumRank := slices.Max(registers), 65-h.precision; rank == 0 || rank > maximumRank {
-		return nil, fmt.Errorf("the greatest register is %d, expected 1 to %d", rank, maximumRank)
+	if maximumRank := 65 - h.precision; !raisePackedRegisters(sketch.registers, data, maximumRank) {
+		registers := make([]uint8, len(sketch.registers))
+		raisePackedRegisters(registers, data, maximumRank)
+		return fmt.Errorf("the greatest register is %d, expected 1 to %d", slices.Max(registers), maximumRank)
 	}
-	return registers, nil
+	return nil
 }
 
 func (h *hyperLogLogs) GatherResults(_ context.Context, ids []uint32, _ int) column.Vector {

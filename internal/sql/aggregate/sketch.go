@@ -27,6 +27,9 @@ const (
 // maximumSketchRows bounds the rows that a serialized sketch can represent, so that counts are exact as floats.
 const maximumSketchRows = 1 << 53
 
+// maximumEstimatedStateBytes bounds the capacity that states get in advance. A sketch in memory can be much larger than its state.
+const maximumEstimatedStateBytes = 1 << 20
+
 // sketchAlgorithm operates on sketches of type S, whose zero value is empty.
 type sketchAlgorithm[S any] interface {
 	// measureBytes returns the size of the allocations that sketch refers to.
@@ -70,6 +73,11 @@ func (s *sketches[S]) isEmpty(sketch *S) bool { return s.algorithm.measureBytes(
 
 func (s *sketches[S]) GatherStates(ids []uint32) column.Vector {
 	states := column.NewStrings()
+	sizeBytes := 0
+	for _, id := range ids {
+		sizeBytes += s.algorithm.measureBytes(&s.groups[id])
+	}
+	states.Data = column.Grow(states.Data, min(sizeBytes, maximumEstimatedStateBytes))
 	var encoded []byte
 	for _, id := range ids {
 		if !s.isEmpty(&s.groups[id]) {

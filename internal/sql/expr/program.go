@@ -37,6 +37,9 @@ func (p *Program) Types() []*column.Type {
 	return types
 }
 
+// GetConstant returns the one row of the first output if the compiler has computed it, and otherwise nil.
+func (p *Program) GetConstant() column.Vector { return p.outputs[0].Constant }
+
 // UsedInputs returns the indexes of the inputs that the program reads, in ascending order. The other vectors
 // of a block can be nil.
 func (p *Program) UsedInputs() []int { return p.usedInputs }

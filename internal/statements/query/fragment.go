@@ -14,7 +14,6 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
-	"lodestone.example/lodestone.git/internal/statements/query/projection"
 	"lodestone.example/lodestone.git/internal/statements/query/scan"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -67,6 +66,11 @@ func (f *fragment) getReadOptions() part.ReadOptions {
 		options.MaximumIndex, options.AllowStale = f.ExpectedState.Index, !f.IsFallback
 	}
 	return options
+}
+
+func (f *fragment) endsWithAggregate() bool {
+	_, aggregate := splitAggregate(f.Steps)
+	return aggregate != nil
 }
 
 // splitAggregate returns the steps before a final aggregation, and that aggregation or nil.
@@ -139,7 +143,7 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 	steps, aggregate := splitAggregate(r.fragment.Steps)
 	var source operator.Stream
 	var snapshot *part.Snapshot
-	var projected *projection.Read
+	var projected *projectedRead
 	var err error
 	waitUntilDurable := func(context.Context) error { return nil }
 	if r.fragment.Exchange != nil {
@@ -171,7 +175,9 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 			defer projected.Release()
 			scanned = projected.Uncovered
 		}
-		source, steps, err = r.openScan(r.environment, scanned, steps)
+		if source, steps, err = r.openScan(r.environment, scanned, steps); projected != nil {
+			source = r.appendRemainder(source, projected)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -217,7 +223,7 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 	if err := aggregation.AddRows(ctx, stream); err != nil || projected == nil {
 		return aggregation, err
 	}
-	return aggregation, r.addCoveredRows(ctx, projected, aggregation)
+	return aggregation, r.addStates(ctx, projected, aggregation)
 }
 
 func (r *fragmentRun) applySteps(environment *operator.Environment, source operator.Stream, steps []plan.Step) (operator.Stream, error) {

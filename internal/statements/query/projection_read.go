@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/sql"
@@ -13,20 +14,29 @@ import (
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
+// projectedRead is the use of a projection by one fragment.
+type projectedRead struct {
+	*projection.Read
+	// planned has the Filter that complements the remainder, once the stream of appendRemainder has run.
+	planned plan.ProjectionRead
+}
+
 // openProjection returns nil unless the plan names a projection that this node caches.
-func (r *fragmentRun) openProjection(snapshot *part.Snapshot) *projection.Read {
+func (r *fragmentRun) openProjection(snapshot *part.Snapshot) *projectedRead {
 	if planned, store := r.fragment.Source.Projection, r.executor.config.Projections; planned != nil && store != nil && !r.fragment.Session.Settings.ReadRejectedInserts {
-		return store.OpenRead(planned.ID, snapshot)
+		if read := store.OpenRead(planned.ID, snapshot); read != nil {
+			return &projectedRead{read, *planned}
+		}
 	}
 	return nil
 }
 
 func hasAggregate(step plan.Step) bool { return step.Aggregate != nil }
 
-// aggregateWithProjection returns the result of steps, which end with an aggregation, on uncovered and on the covered rows of read.
-func (r *fragmentRun) aggregateWithProjection(uncovered operator.Stream, steps []plan.Step, read *projection.Read) (operator.Stream, error) {
+// aggregateWithProjection returns the result of steps, which end with an aggregation, on source and on the states of read.
+func (r *fragmentRun) aggregateWithProjection(source operator.Stream, steps []plan.Step, read *projectedRead) (operator.Stream, error) {
 	rowSteps, aggregate := splitAggregate(steps)
-	rows, err := r.applySteps(r.environment, uncovered, rowSteps)
+	rows, err := r.applySteps(r.environment, source, rowSteps)
 	if err != nil {
 		return operator.Stream{}, err
 	}
@@ -38,35 +48,58 @@ func (r *fragmentRun) aggregateWithProjection(uncovered operator.Stream, steps [
 		if err := aggregation.AddRows(ctx, rows); err != nil {
 			return err
 		}
-		return r.addCoveredRows(ctx, read, aggregation)
+		return r.addStates(ctx, read, aggregation)
 	}).Select(steps[len(rowSteps)].Output), nil
 }
 
-// addCoveredRows adds to aggregation what the fragment's steps would make of read.Covered.
-func (r *fragmentRun) addCoveredRows(ctx context.Context, read *projection.Read, aggregation *operator.Aggregation) error {
+// appendRemainder returns uncovered, which is the result of openScan, followed by the covered rows that the states cannot replace.
+// Both use the same consumers, and so the same compiled steps and groups.
+func (r *fragmentRun) appendRemainder(uncovered operator.Stream, read *projectedRead) operator.Stream {
+	return operator.Stream{Fields: uncovered.Fields, Run: func(ctx context.Context, newConsumer func() operator.Consumer) error {
+		var mutex sync.Mutex
+		var consumers []operator.Consumer
+		usedCount := 0
+		getConsumer := func() operator.Consumer {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if usedCount++; usedCount > len(consumers) {
+				consumers = append(consumers, newConsumer())
+			}
+			return consumers[usedCount-1]
+		}
+		if err := uncovered.Run(ctx, getConsumer); err != nil {
+			return err
+		}
+		if err := r.tryUnboundedRead(ctx, read); err != nil || read.planned.Remainder.Expression == nil {
+			return err
+		}
+		remainder, _, err := r.openScan(r.environment, read.Covered, r.listRemainderSteps(read.planned.Remainder))
+		if usedCount = 0; err != nil {
+			return err
+		}
+		return remainder.Run(ctx, getConsumer)
+	}}
+}
+
+// tryUnboundedRead applies plan.ProjectionRead.Unbounded if the covered rows allow that.
+func (r *fragmentRun) tryUnboundedRead(ctx context.Context, read *projectedRead) error {
+	unbounded := read.planned.Unbounded
+	if unbounded == nil {
+		return nil
+	}
+	request := scan.Request{Snapshot: read.Covered, Columns: r.fragment.Source.Columns, Filter: unbounded.Excess.Expression, Counters: &r.counters}
+	isEmpty, err := scan.IsProvedEmpty(ctx, r.environment, request)
+	if isEmpty {
+		read.planned.Filter, read.planned.Remainder = unbounded.Filter, unbounded.Remainder
+	}
+	return err
+}
+
+// addStates adds to aggregation what the fragment's steps would make of the covered rows other than the remainder.
+func (r *fragmentRun) addStates(ctx context.Context, read *projectedRead, aggregation *operator.Aggregation) error {
 	r.isScanned.Store(false)
 	defer r.isScanned.Store(true)
-	planned := *r.fragment.Source.Projection
-	if unbounded := planned.Unbounded; unbounded != nil {
-		request := scan.Request{Snapshot: read.Covered, Columns: r.fragment.Source.Columns, Filter: unbounded.Excess.Expression, Counters: &r.counters}
-		if isEmpty, err := scan.IsProvedEmpty(ctx, r.environment, request); err != nil {
-			return err
-		} else if isEmpty {
-			planned.Filter, planned.Remainder = unbounded.Filter, unbounded.Remainder
-		}
-	}
-	if planned.Remainder.Expression != nil {
-		stream, steps, err := r.openScan(r.environment, read.Covered, r.listRemainderSteps(planned.Remainder))
-		if err == nil {
-			stream, err = r.applySteps(r.environment, stream, steps)
-		}
-		if err == nil {
-			err = aggregation.AddRows(ctx, stream)
-		}
-		if err != nil {
-			return err
-		}
-	}
+	planned := &read.planned
 	request := scan.Request{Snapshot: read.States, Columns: planned.Columns, Filter: planned.Filter.Expression, Counters: &r.counters, Scheduler: r.executor.scheduler}
 	request.Output = column.MapSlice(planned.Columns, func(c plan.SourceColumn) string { return c.Name })
 	stream, err := scan.NewStream(r.environment, request)
@@ -82,10 +115,9 @@ func (r *fragmentRun) addCoveredRows(ctx context.Context, read *projection.Read,
 	return stream.Run(ctx, func() operator.Consumer { return aggregation.MergeStates })
 }
 
-// listRemainderSteps returns the steps before the aggregation, with remainder in their first filter.
+// listRemainderSteps returns the steps of the fragment, with remainder in their first filter.
 func (r *fragmentRun) listRemainderSteps(remainder plan.Expression) []plan.Step {
-	source := r.fragment.Source
-	steps := r.fragment.Steps[:slices.IndexFunc(r.fragment.Steps, hasAggregate)]
+	source, steps := r.fragment.Source, r.fragment.Steps
 	conditions := []sql.Expression{remainder.Expression}
 	output := column.MapSlice(source.Columns, func(c plan.SourceColumn) string { return c.Name })
 	if len(steps) > 0 && steps[0].Filter != nil {

@@ -21,8 +21,11 @@ import (
 
 // fragmentMethod runs a fragment on a replica. The caller sends a block for each of fragment.Data. The
 // replica sends reports: one when the snapshot is open, one with each block, one at every heartbeat, and a
-// last one.
+// last one. An aggregation that ends within startReportDelay omits the first.
 var fragmentMethod = peer.NewStreamMethod[fragment]("query.fragment")
+
+// startReportDelay lets a short aggregation send all its reports in one packet. No other shard waits for its start.
+const startReportDelay = 10 * time.Millisecond
 
 // blockHeader precedes a block in the Native format.
 type blockHeader struct {
@@ -102,11 +105,17 @@ type reporter struct {
 	mutex        sync.Mutex
 	stream       *peer.Stream
 	hasSentBlock atomic.Bool // The client can have seen its rows.
+	heartbeat    *time.Timer // Guarded by mutex. It is nil unless heartbeats are sent.
 }
 
 func (r *reporter) send(message report, data []byte) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	return r.sendLocked(message, data)
+}
+
+// sendLocked leaves the flush to a heartbeat or to the end of the call, unless the coordinator can be waiting for message.
+func (r *reporter) sendLocked(message report, data []byte) error {
 	message.Status = r.run.getStatus()
 	if message.Status.IsStarted {
 		message.Queue = r.run.queueReport.Swap(nil)
@@ -119,39 +128,56 @@ func (r *reporter) send(message report, data []byte) error {
 			return err
 		}
 	}
+	if message.IsLast || message.Block != nil && r.run.fragment.endsWithAggregate() {
+		return nil
+	}
 	return r.stream.Flush()
 }
+
+// encodingBuffers holds buffers of up to about maximumBlockBytes.
+var encodingBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (r *reporter) sendBlock(block *column.Block, fields []column.Field) error {
 	r.hasSentBlock.Store(true)
 	return operator.VisitChunks(block, r.run.fragment.BlockBytes, func(chunk *column.Block, sizeBytes int) error {
 		return r.run.environment.Memory.RunReserved(sizeBytes, func() error {
-			data := nativeblock.Append(nil, fields, chunk, nativeblock.Options{})
-			return r.send(report{Block: &blockHeader{RowCount: chunk.RowCount, SizeBytes: len(data)}}, data)
+			buffer := encodingBuffers.Get().(*[]byte)
+			if *buffer = nativeblock.Append((*buffer)[:0], fields, chunk, nativeblock.Options{}); len(*buffer) <= maximumBlockBytes {
+				defer encodingBuffers.Put(buffer)
+			}
+			return r.send(report{Block: &blockHeader{RowCount: chunk.RowCount, SizeBytes: len(*buffer)}}, *buffer)
 		})
 	})
 }
 
 // startHeartbeats sends a report at each interval until stop is called.
 func (r *reporter) startHeartbeats(interval time.Duration) (stop func()) {
-	stopped := make(chan struct{})
-	var sender sync.WaitGroup
-	sender.Go(func() {
-		ticker := time.NewTicker(interval)
-		defer ticker.Stop()
-		for {
-			select {
-			case <-stopped:
-				return
-			case <-ticker.C:
-				_ = r.send(report{}, nil) // A broken connection also cancels the context of the fragment.
-			}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.heartbeat = time.AfterFunc(interval, func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if r.heartbeat != nil {
+			_ = r.sendLocked(report{}, nil) // A broken connection also cancels the context of the fragment.
+			r.heartbeat.Reset(interval)
 		}
 	})
 	return func() {
-		close(stopped)
-		sender.Wait()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.heartbeat.Stop()
+		r.heartbeat = nil
 	}
+}
+
+func (r *reporter) reportStart() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.run.fragment.endsWithAggregate() {
+		return r.sendLocked(report{}, nil)
+	}
+	r.heartbeat.Reset(startReportDelay)
+	return nil
 }
 
 func (e *Executor) serveFragment(ctx context.Context, f *fragment, stream *peer.Stream) error {
@@ -208,7 +234,7 @@ func (r *reporter) serve(ctx context.Context) error {
 	if err := r.receiveData(ctx); err != nil {
 		return err
 	}
-	aggregation, err := r.run.run(ctx, func() error { return r.send(report{}, nil) }, r.sendBlock)
+	aggregation, err := r.run.run(ctx, r.reportStart, r.sendBlock)
 	if err != nil || aggregation == nil {
 		return err
 	}

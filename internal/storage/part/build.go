@@ -13,16 +13,22 @@ import (
 
 // SegmentPlan divides rows, in their sorted order, into the granules of one segment.
 type SegmentPlan struct {
-	Granules  []Granule
-	rowCount  int
-	sizeBytes int
-	// granuleShift divides the limits of a granule by its power of two.
-	granuleShift int
+	Granules     []Granule
+	rowCount     int
+	sizeBytes    int
+	isForLookups bool // See BuildForLookups.
 }
 
 // Reset empties the plan.
 func (p *SegmentPlan) Reset() {
-	*p = SegmentPlan{Granules: p.Granules[:0], granuleShift: p.granuleShift}
+	*p = SegmentPlan{Granules: p.Granules[:0], isForLookups: p.isForLookups}
+}
+
+func (p *SegmentPlan) getGranuleLimits() (rowCount, sizeBytes int) {
+	if p.isForLookups {
+		return lookupGranuleRows, lookupGranuleBytes
+	}
+	return MaximumGranuleRows, MaximumGranuleBytes
 }
 
 // AddRows adds up to count rows of rowBytes each, and returns how many fit into the segment. At least one row
@@ -33,7 +39,7 @@ func (p *SegmentPlan) AddRows(count, rowBytes int) int {
 	if p.sizeBytes+count*rowBytes > MaximumSegmentBytes {
 		count = max((MaximumSegmentBytes-p.sizeBytes)/rowBytes, 1-p.rowCount, 0)
 	}
-	granuleRows, granuleBytes := MaximumGranuleRows>>p.granuleShift, MaximumGranuleBytes>>p.granuleShift
+	granuleRows, granuleBytes := p.getGranuleLimits()
 	for remaining := count; remaining > 0; {
 		last := len(p.Granules) - 1
 		if last < 0 || p.Granules[last].RowCount == granuleRows || p.Granules[last].SizeBytes+rowBytes > granuleBytes {
@@ -87,12 +93,12 @@ func BuildWithCompression(buffer []byte, identity Identity, compression Compress
 	return b.Build(buffer, identity, compression, blocks...)
 }
 
-// BuildForLookups is Build with granules of an eighth of the usual size, for readers that need few rows.
+// BuildForLookups is Build with small granules, for readers that need few rows.
 func BuildForLookups(buffer []byte, identity Identity, blocks ...*column.Block) ([]byte, error) {
 	b := AcquireBuilder()
 	defer b.Release()
-	b.plan.granuleShift = 3
-	defer func() { b.plan.granuleShift = 0 }()
+	b.plan.isForLookups = true
+	defer func() { b.plan.isForLookups = false }()
 	return b.Build(buffer, identity, CompressionAuto, blocks...)
 }
 
@@ -217,12 +223,13 @@ func (b *Builder) fillInsertIndexes(inserts []Insert) column.Vector {
 // leaves rowSizes empty. It returns a size to assume for each row in the columns that rowSizes does not cover.
 func (b *Builder) measureRows(blocks []*column.Block, rowCount int) (rowBytes int) {
 	b.rowSizes = b.rowSizes[:0]
+	granuleRows, granuleBytes := b.plan.getGranuleLimits()
 	for index := range blocks[0].Vectors {
 		longest := 0
 		for _, block := range blocks {
 			longest = max(longest, column.MeasureLargestValue(block.Vectors[index]))
 		}
-		if longest <= MaximumGranuleBytes/MaximumGranuleRows {
+		if longest <= granuleBytes/granuleRows {
 			rowBytes = max(rowBytes, longest)
 			continue
 		}
@@ -230,7 +237,7 @@ func (b *Builder) measureRows(blocks []*column.Block, rowCount int) (rowBytes in
 		for _, block := range blocks {
 			sizeBytes += measureValues(block.Vectors[index], 0, block.RowCount)
 		}
-		if sizeBytes <= MaximumGranuleBytes {
+		if sizeBytes <= granuleBytes {
 			continue
 		}
 		if len(b.rowSizes) == 0 {

@@ -7,13 +7,16 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
 )
 
 // CacheOptions holds the limits of a Cache. A zero field takes its default.
 type CacheOptions struct {
 	// MaximumOpenFiles is exceeded only by files that are being read at that moment. The default is 512.
 	MaximumOpenFiles int
-	// MaximumMemoryBytes bounds footers, segment indexes and string dictionaries. The default is 192 MiB.
+	// MaximumMemoryBytes bounds footers, segment indexes and string dictionaries, and the decoded blocks of lookups. Those get at most
+	// a quarter of it, and are evicted first. The default is 192 MiB.
 	MaximumMemoryBytes int64
 }
 
@@ -25,9 +28,14 @@ type Cache struct {
 
 	mutex       sync.Mutex // Guards the fields below, and the descriptor and entries of every File.
 	descriptors list.List  // Of *descriptor, most recently used first.
-	entries     list.List  // Of *cacheEntry, most recently used first.
 	elements    map[cacheKey]*list.Element
-	memoryBytes int64
+
+	metadata, decodedBlocks entryList
+}
+
+type entryList struct {
+	list.List // Of *cacheEntry, most recently used first.
+	sizeBytes int64
 }
 
 // NewCache returns an empty cache.
@@ -58,7 +66,7 @@ func (c *Cache) Close() error {
 func (c *Cache) isHalfFull() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.memoryBytes >= c.options.MaximumMemoryBytes/2
+	return c.metadata.sizeBytes >= c.options.MaximumMemoryBytes/2
 }
 
 // descriptor is an open file.
@@ -133,6 +141,15 @@ func closeDescriptors(unused ...*descriptor) (err error) {
 type cacheKey struct {
 	file   *File
 	offset int64
+	// decodedType is set for a block of a granule, and for the sparse index it is sparseIndexType.
+	decodedType *column.Type
+}
+
+func (c *Cache) getList(key cacheKey) *entryList {
+	if key.decodedType == nil || key.decodedType == sparseIndexType {
+		return &c.metadata
+	}
+	return &c.decodedBlocks
 }
 
 type cacheEntry struct {
@@ -142,18 +159,26 @@ type cacheEntry struct {
 	indexInFile int // The position in key.file.entries.
 }
 
+// findCached returns the cached value of key, or nil.
+func findCached(key cacheKey) any {
+	c := key.file.cache
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	element := c.elements[key]
+	if element == nil {
+		return nil
+	}
+	c.getList(key).MoveToFront(element)
+	return element.Value.(*cacheEntry).value
+}
+
 // loadCached returns the cached value of key, or caches the result of load, which returns a value and its size.
 func loadCached[T any](key cacheKey, load func() (T, int, error)) (T, error) {
 	const entryOverheadBytes = 160
-	c := key.file.cache
-	c.mutex.Lock()
-	if element := c.elements[key]; element != nil {
-		c.entries.MoveToFront(element)
-		value := element.Value.(*cacheEntry).value
-		c.mutex.Unlock()
+	if value := findCached(key); value != nil {
 		return value.(T), nil
 	}
-	c.mutex.Unlock()
+	c := key.file.cache
 	value, sizeBytes, err := load()
 	if err != nil {
 		return value, err
@@ -162,19 +187,25 @@ func loadCached[T any](key cacheKey, load func() (T, int, error)) (T, error) {
 	defer c.mutex.Unlock()
 	if c.elements[key] == nil {
 		entry := &cacheEntry{key, value, int64(sizeBytes + entryOverheadBytes), len(key.file.entries)}
-		c.elements[key], key.file.entries = c.entries.PushFront(entry), append(key.file.entries, entry)
-		c.memoryBytes += entry.sizeBytes
+		entries := c.getList(key)
+		c.elements[key], key.file.entries = entries.PushFront(entry), append(key.file.entries, entry)
+		entries.sizeBytes += entry.sizeBytes
 	}
-	for c.memoryBytes > c.options.MaximumMemoryBytes {
-		c.evictEntry(c.entries.Back().Value.(*cacheEntry))
+	limitBytes := c.options.MaximumMemoryBytes
+	for c.decodedBlocks.sizeBytes > max(min(limitBytes/4, limitBytes-c.metadata.sizeBytes), 0) {
+		c.evictEntry(c.decodedBlocks.Back().Value.(*cacheEntry))
+	}
+	for c.metadata.sizeBytes > limitBytes {
+		c.evictEntry(c.metadata.Back().Value.(*cacheEntry))
 	}
 	return value, nil
 }
 
 func (c *Cache) evictEntry(entry *cacheEntry) {
-	c.entries.Remove(c.elements[entry.key])
+	entries := c.getList(entry.key)
+	entries.Remove(c.elements[entry.key])
 	delete(c.elements, entry.key)
-	c.memoryBytes -= entry.sizeBytes
+	entries.sizeBytes -= entry.sizeBytes
 	file := entry.key.file
 	last := len(file.entries) - 1
 	moved := file.entries[last]

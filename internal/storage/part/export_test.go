@@ -4,5 +4,5 @@ package part
 func (c *Cache) GetMemoryBytes() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.memoryBytes
+	return c.metadata.sizeBytes + c.decodedBlocks.sizeBytes
 }

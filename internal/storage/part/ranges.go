@@ -128,6 +128,30 @@ func (l *rangeList) computeUnion() Ranges {
 	return Ranges{[]RangeFlags{union}, column.Repeat(l.Minimum, minimumRow, 1), column.Repeat(l.Maximum, maximumRow, 1)}
 }
 
+// uniteFrom replaces the ranges from index start, of which there can be none, by their union.
+func (l *rangeList) uniteFrom(start int) {
+	count := len(l.Flags)
+	if count == start+1 {
+		return
+	}
+	last := rangeList{Ranges{Flags: l.Flags[start:]}, l.valueType}
+	if l.valueType != nil {
+		last.Minimum, last.Maximum = l.Minimum.Slice(start, count), l.Maximum.Slice(start, count)
+	}
+	union := last.computeUnion()
+	if l.Flags = l.Flags[:start]; l.valueType != nil {
+		l.Minimum.Truncate(start)
+		l.Maximum.Truncate(start)
+	}
+	if union.Minimum == nil {
+		l.appendWithoutBounds(union.Flags[0])
+		return
+	}
+	l.Flags = append(l.Flags, union.Flags[0])
+	l.Minimum.AppendRange(union.Minimum, 0, 1)
+	l.Maximum.AppendRange(union.Maximum, 0, 1)
+}
+
 // appendRangeUnion appends the encoded union of the count encoded ranges in data.
 func appendRangeUnion(buffer, data []byte, t *column.Type, count int) ([]byte, error) {
 	if count == 1 {

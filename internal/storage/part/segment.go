@@ -3,6 +3,7 @@ package part
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -15,7 +16,7 @@ type Granule struct {
 	SizeBytes int // Of the largest column, before compression.
 }
 
-// Segment is the index of consecutive granules. It is immutable and needs no release.
+// Segment is the index of consecutive granules. It is safe for concurrent use, and needs no release.
 type Segment struct {
 	file     *File // Nil during Verify and Describe.
 	path     string
@@ -30,6 +31,8 @@ type Segment struct {
 	sections sectionList
 	// inline, if not nil, replaces boundaries and sections.
 	inline *inlineRows
+
+	lookupCount atomic.Uint32 // The calls of AdmitLookup.
 }
 
 // readSegment reads the index of one segment of f.

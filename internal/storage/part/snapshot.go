@@ -22,7 +22,7 @@ type Partition struct {
 	// It is wider than their extremes.
 	DeriveBounds func(partitionID string, id schema.ColumnID) (minimum, maximum column.Vector, found bool)
 
-	rangesByColumn sync.Map // schema.ColumnID to Ranges.
+	rangesByColumn sync.Map // schema.ColumnID to *partitionRanges.
 	// loadMutex makes the queries that reach a restarted node together read each footer once.
 	loadMutex     sync.Mutex
 	isPreloaded   atomic.Bool
@@ -44,22 +44,38 @@ func (p *Partition) GetKeyBounds(id schema.ColumnID) (Ranges, error) {
 
 // GetRanges returns one range that covers all files. It is cached. A file that cannot be read makes the range
 // unknown, so that the error is reported by the query that needs the file.
-func (p *Partition) GetRanges(id schema.ColumnID) Ranges {
+func (p *Partition) GetRanges(id schema.ColumnID) Ranges { return p.loadRanges(id).union }
+
+// GetFileRanges is GetRanges with one range for each of Files. Those of strings are unknown, because their size has no small bound.
+func (p *Partition) GetFileRanges(id schema.ColumnID) Ranges {
+	if ranges := p.loadRanges(id).files; ranges.Flags != nil {
+		return ranges
+	}
+	return newUnknownRanges(len(p.Files))
+}
+
+type partitionRanges struct{ union, files Ranges }
+
+func (p *Partition) loadRanges(id schema.ColumnID) *partitionRanges {
 	if cached, ok := p.rangesByColumn.Load(id); ok {
-		return cached.(Ranges)
+		return cached.(*partitionRanges)
 	}
 	p.loadMutex.Lock()
 	defer p.loadMutex.Unlock()
 	if cached, ok := p.rangesByColumn.Load(id); ok {
-		return cached.(Ranges)
+		return cached.(*partitionRanges)
 	}
 	var all rangeList
-	for _, file := range p.Files {
+	for index, file := range p.Files {
 		if file.appendSegmentRanges(&all, id) != nil {
-			return newUnknownRanges(1)
+			return &partitionRanges{union: newUnknownRanges(1)}
 		}
+		all.uniteFrom(index)
 	}
-	ranges := all.computeUnion()
+	ranges := &partitionRanges{union: all.computeUnion()}
+	if _, isString := all.Minimum.(*column.Strings); !isString {
+		ranges.files = all.Ranges
+	}
 	p.rangesByColumn.Store(id, ranges)
 	return ranges
 }

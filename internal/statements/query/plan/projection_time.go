@@ -250,17 +250,42 @@ func (m *projectionMatcher) rewriteTimeBound(condition sql.Expression) (timeBoun
 		return timeBound{}, errNotInProjection
 	}
 	bound += comparison.offset
-	compareKey := func(operator string) sql.Expression {
-		return sql.NewCall(operator, m.useColumn(index), getPeriod(bound))
+	// Replicas decide comparisons of columns with numbers fastest, and can search the sort key for them.
+	period, boundValue, rowTime := getPeriod(bound), newTime(bound, source.Type), sql.NewIdentifier(source.Name)
+	divided := sql.NewCall("equals", key.applyTo(rowTime), period)
+	start, isRegular := m.findRegularPeriod(key, source.Type, bound)
+	if isRegular {
+		period, boundValue = &sql.Literal{Value: start}, &sql.Literal{Value: bound}
+		divided = sql.NewCall("and", sql.NewCall("greaterOrEquals", rowTime, period), sql.NewCall("less", rowTime, &sql.Literal{Value: start + key.seconds}))
 	}
-	if bound == 0 || !m.isTrue(sql.NewCall("equals", getPeriod(bound-1), getPeriod(bound))) {
+	compareKey := func(operator string) sql.Expression { return sql.NewCall(operator, m.useColumn(index), period) }
+	if bound == 0 || isRegular && bound == start || !isRegular && !m.isTrue(sql.NewCall("equals", getPeriod(bound-1), period)) {
 		return timeBound{whole: compareKey(map[bool]string{false: "less", true: "greaterOrEquals"}[comparison.isLower])}, nil
 	}
 	m.remainderSeconds += key.seconds
-	divided := sql.NewCall("equals", key.applyTo(sql.NewIdentifier(source.Name)), getPeriod(bound))
 	if comparison.isLower {
 		return timeBound{whole: compareKey("greater"), divided: divided}, nil
 	}
-	excess := sql.NewCall("greaterOrEquals", sql.NewIdentifier(source.Name), newTime(bound, source.Type))
+	excess := sql.NewCall("greaterOrEquals", rowTime, boundValue)
 	return timeBound{whole: compareKey("less"), divided: divided, wholeAndLast: compareKey("lessOrEquals"), excess: excess}, nil
+}
+
+// findRegularPeriod returns the value of key for moment, if that is a DateTime and the key has it for exactly the next key.seconds.
+// A change of the time zone's offset can make a period longer or shorter.
+func (m *projectionMatcher) findRegularPeriod(key periodCall, t *column.Type, moment uint64) (start uint64, isRegular bool) {
+	if !key.isStart || t.Kind != column.KindDateTime {
+		return 0, false
+	}
+	getPeriod := func(value uint64) sql.Expression { return key.applyTo(newTime(value, t)) }
+	period, err := m.evaluateConstant(getPeriod(moment), "")
+	if err != nil || period.Type.Kind != column.KindDateTime || period.Type.Nullable {
+		return 0, false
+	}
+	start = uint64(column.GetValues[uint32](period.Value)[0])
+	end := start + key.seconds
+	compare := func(operator string, value uint64) sql.Expression {
+		return sql.NewCall(operator, getPeriod(value), &sql.Literal{Value: start})
+	}
+	return start, 0 < start && start <= moment && moment < end && end <= math.MaxUint32 &&
+		m.isTrue(sql.NewCall("and", compare("less", start-1), compare("equals", start), compare("equals", end-1), compare("greater", end)))
 }

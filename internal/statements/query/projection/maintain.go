@@ -167,7 +167,7 @@ func (s *Store) buildPartition(ctx context.Context, c *cache, snapshot *part.Sna
 			return false, nil
 		}
 		d.uncovered, isPending = selectFiles(partition, partition.Files[firstIndex:fileCount]), fileCount < len(partition.Files)
-		rows := selectRows(snapshot, []*division{&d}, func(d *division) (*part.Partition, []bool) { return d.uncovered, d.isUncovered })
+		rows := selectRows(snapshot, []*division{&d}, func(d *division) (*part.Partition, []bool) { return d.uncovered, d.shared.isUncovered })
 		added, err := s.writeSpan(ctx, c, name, rows)
 		if err != nil {
 			return false, err

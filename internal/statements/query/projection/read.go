@@ -17,9 +17,28 @@ type division struct {
 	deleteVersion uint64
 	// Each of these is nil if it would have no file.
 	states, covered, uncovered *part.Partition
-	// sharedFile, if not nil, is in both covered and uncovered, because a merge has joined them. isCovered has a flag for each of its inserts.
-	sharedFile             *part.File
+	shared                     sharedFile
+}
+
+// sharedFile is in both the covered and the uncovered files, because a merge has joined them. It is zero if there is none.
+type sharedFile struct {
+	file              *part.File
+	start, coveredEnd prefix
+	// These have a flag for each insert.
 	isCovered, isUncovered []bool
+}
+
+// divideInserts sets the flags, and reports whether an insert ends at coveredEnd.
+func (f *sharedFile) divideInserts() bool {
+	reached := f.start
+	err := f.file.ScanInserts(func(insert part.Insert) error {
+		f.isCovered, f.isUncovered = append(f.isCovered, reached != f.coveredEnd), append(f.isUncovered, reached == f.coveredEnd)
+		if reached != f.coveredEnd {
+			reached = reached.add(insert.RowCount, insert.AttemptIDSum)
+		}
+		return nil
+	})
+	return err == nil && reached == f.coveredEnd // The scan of the file reports its damage.
 }
 
 // divide returns the division of source at the last span that ends at one of its prefixes.
@@ -29,18 +48,28 @@ func (c *chain) divide(snapshot *part.Snapshot, source *part.Partition) *divisio
 	if intactCount < 0 {
 		intactCount = len(c.spans)
 	}
-	if d := c.lastDivision.Load(); d != nil && d.source == source && d.deleteVersion == deleteVersion && d.spanCount <= intactCount {
-		return d
+	last := c.lastDivision.Load()
+	if last == nil || last.deleteVersion != deleteVersion {
+		last = &division{}
+	}
+	if last.source == source && last.spanCount <= intactCount {
+		return last
 	}
 	d := &division{source: source, spanCount: intactCount, ends: listPrefixes(source.Files, snapshot.Deletes), deleteVersion: deleteVersion}
-	for d.spanCount > 0 && !d.divideFiles(c.spans[d.spanCount-1].end) {
+	for d.spanCount > 0 && !d.divideFiles(c.spans[d.spanCount-1].end, last) {
 		d.spanCount--
 	}
-	var stateFiles []*part.File
-	for _, matching := range c.spans[:d.spanCount] {
-		stateFiles = append(stateFiles, matching.listFilesWithRows()...)
+	// Most changes of a partition only add uncovered files. The other sides then keep the ranges that scans have cached in them.
+	if d.covered != nil && last.covered != nil && slices.Equal(d.covered.Files, last.covered.Files) {
+		d.covered = last.covered
 	}
-	d.states = newStatePartition(source.ID, stateFiles)
+	if d.states = last.states; d.spanCount != last.spanCount {
+		var stateFiles []*part.File
+		for _, matching := range c.spans[:d.spanCount] {
+			stateFiles = append(stateFiles, matching.listFilesWithRows()...)
+		}
+		d.states = newStatePartition(source.ID, stateFiles)
+	}
 	if d.spanCount == 0 {
 		d.uncovered = source
 	}
@@ -66,8 +95,8 @@ func newStatePartition(id string, files []*part.File) *part.Partition {
 	return states
 }
 
-// divideFiles divides the source at end, if that is one of its prefixes.
-func (d *division) divideFiles(end prefix) bool {
+// divideFiles divides the source at end, if that is one of its prefixes. last is an earlier division of the same chain.
+func (d *division) divideFiles(end prefix, last *division) bool {
 	files, ends := d.source.Files, d.ends
 	index := slices.IndexFunc(ends, func(p prefix) bool { return p.rowCount >= end.rowCount })
 	if index < 0 {
@@ -81,19 +110,13 @@ func (d *division) divideFiles(end prefix) bool {
 	if ends[index] != ends[index-1].add(files[index-1].RowCount(), files[index-1].GetAttemptIDSum()) {
 		return false
 	}
-	var isCovered, isUncovered []bool
-	reached := ends[index-1]
-	err := files[index-1].ScanInserts(func(insert part.Insert) error {
-		isCovered, isUncovered = append(isCovered, reached != end), append(isUncovered, reached == end)
-		if reached != end {
-			reached = reached.add(insert.RowCount, insert.AttemptIDSum)
-		}
-		return nil
-	})
-	if err != nil || reached != end { // The scan of the file reports its damage.
+	shared := sharedFile{file: files[index-1], start: ends[index-1], coveredEnd: end}
+	if shared.file == last.shared.file && shared.start == last.shared.start && end == last.shared.coveredEnd {
+		shared = last.shared
+	} else if !shared.divideInserts() {
 		return false
 	}
-	d.sharedFile, d.isCovered, d.isUncovered = files[index-1], isCovered, isUncovered
+	d.shared = shared
 	d.covered, d.uncovered = selectFiles(d.source, files[:index]), selectFiles(d.source, files[index-1:])
 	return true
 }
@@ -128,16 +151,15 @@ func (s *Store) OpenRead(projectionID string, snapshot *part.Snapshot) *Read {
 	if c == nil {
 		return nil
 	}
-	var spans []*span
-	var divisions []*division
+	spans, divisions := make([]*span, 0, len(snapshot.Partitions)), make([]*division, 0, len(snapshot.Partitions))
 	for _, partition := range snapshot.Partitions {
 		acquired := s.acquireChain(c, partition.ID)
 		spans, divisions = append(spans, acquired.spans...), append(divisions, acquired.divide(snapshot, partition))
 	}
 	read := &Read{
 		States:    s.newStateSnapshot(c, spans),
-		Covered:   selectRows(snapshot, divisions, func(d *division) (*part.Partition, []bool) { return d.covered, d.isCovered }),
-		Uncovered: selectRows(snapshot, divisions, func(d *division) (*part.Partition, []bool) { return d.uncovered, d.isUncovered }),
+		Covered:   selectRows(snapshot, divisions, func(d *division) (*part.Partition, []bool) { return d.covered, d.shared.isCovered }),
+		Uncovered: selectRows(snapshot, divisions, func(d *division) (*part.Partition, []bool) { return d.uncovered, d.shared.isUncovered }),
 		Release:   func() { s.releaseSpans(spans); c.readerCount.Add(-1) },
 	}
 	for _, d := range divisions {
@@ -145,8 +167,24 @@ func (s *Store) OpenRead(projectionID string, snapshot *part.Snapshot) *Read {
 			read.States.Partitions = append(read.States.Partitions, d.states)
 		}
 	}
+	read.States.KeyBounds = c.shareStateBounds(read.States.Partitions)
 	s.recordDemand(read.Uncovered)
 	return read
+}
+
+// stateBounds is the cache of the bounds of some partitions of states.
+type stateBounds struct {
+	partitions []*part.Partition
+	cache      part.KeyBoundsCache
+}
+
+func (c *cache) shareStateBounds(partitions []*part.Partition) *part.KeyBoundsCache {
+	bounds := c.lastStateBounds.Load()
+	if bounds == nil || !slices.Equal(bounds.partitions, partitions) {
+		bounds = &stateBounds{partitions: partitions}
+		c.lastStateBounds.Store(bounds)
+	}
+	return &bounds.cache
 }
 
 func (s *Store) recordDemand(uncovered *part.Snapshot) {
@@ -181,12 +219,16 @@ func selectRows(source *part.Snapshot, divisions []*division, getSide func(*divi
 	flagsByFile := map[*part.File][]bool{}
 	for _, d := range divisions {
 		if partition, flags := getSide(d); partition != nil {
-			result.Partitions, flagsByFile[d.sharedFile] = append(result.Partitions, partition), flags
+			if result.Partitions = append(result.Partitions, partition); flags != nil {
+				flagsByFile[d.shared.file] = flags
+			}
 		}
 	}
 	if result.SelectInserts = source.SelectInserts; len(result.Partitions) == len(source.Partitions) {
 		result.KeyBounds = source.KeyBounds
 	}
-	result.RestrictInserts(func(file *part.File) ([]bool, error) { return flagsByFile[file], nil })
+	if len(flagsByFile) > 0 {
+		result.RestrictInserts(func(file *part.File) ([]bool, error) { return flagsByFile[file], nil })
+	}
 	return result
 }

@@ -63,8 +63,9 @@ type cache struct {
 	chains     map[string]*chain // By partition ID.
 	failure    string            // Of the last round of builds, or empty.
 	// schedules is by partition ID. buildSlot guards it.
-	schedules   map[string]*schedule
-	readerCount atomic.Int64 // The open Reads.
+	schedules       map[string]*schedule
+	readerCount     atomic.Int64 // The open Reads.
+	lastStateBounds atomic.Pointer[stateBounds]
 }
 
 // NewStore returns a store that is empty until Run or Materialize has loaded its files.

@@ -158,7 +158,7 @@ func TestStatesMatchEverySnapshot(t *testing.T) {
 			}
 			for _, snapshot := range []*part.Snapshot{earlier, p.getSnapshot()} {
 				p.checkRead(snapshot, p.store.OpenRead(projection.ID, snapshot))
-				if current := p.store.caches[projection.ID].chains["all"]; current != nil && snapshot.Partitions != nil && current.lastDivision.Load().sharedFile != nil {
+				if current := p.store.caches[projection.ID].chains["all"]; current != nil && snapshot.Partitions != nil && current.lastDivision.Load().shared.file != nil {
 					sharedFileCount++
 				}
 			}

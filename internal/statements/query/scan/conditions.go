@@ -3,9 +3,11 @@ package scan
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 )
@@ -16,7 +18,9 @@ const maximumConditionCount = 63
 // condition is one operand of the AND of the filter.
 type condition struct {
 	expression sql.Expression
-	program    *expr.Program
+	// interval, if not nil, holds the values of the only input for which the condition is true. It is then compiled on first use.
+	interval   *cast.Limits
+	getProgram func() (*expr.Program, error)
 	inputs     []int        // Indexes of Request.Columns.
 	reads      []columnRead // For each of inputs.
 	// isSimple says that the condition cannot fail and reads no long strings, so it can be evaluated earlier
@@ -27,7 +31,7 @@ type condition struct {
 	usesTime     bool
 }
 
-func (s *scanner) compileConditions(fields []column.Field, options expr.Options) error {
+func (s *scanner) compileConditions() error {
 	if s.Filter == nil {
 		return nil
 	}
@@ -36,16 +40,9 @@ func (s *scanner) compileConditions(fields []column.Field, options expr.Options)
 		operands = append(operands[:last:last], plan.JoinConjunction(operands[last:]))
 	}
 	for _, operand := range operands {
-		program, err := expr.CompileFilter(operand, fields, options)
+		c, err := s.newCondition(operand)
 		if err != nil {
 			return err
-		}
-		c := condition{expression: operand, program: program, inputs: program.UsedInputs(), isSimple: isComparison(operand, s.findColumn)}
-		for _, index := range c.inputs {
-			t := fields[index].Type
-			c.isSimple = c.isSimple && (t.Kind != column.KindString || t.LowCardinality) && len(t.Elements) == 0
-			c.isStringTest = len(c.inputs) == 1 && t.Equal(column.String) && program.IsDeterministic() && !program.CanFail()
-			c.usesTime = c.usesTime || t.Kind.IsTemporal()
 		}
 		s.conditions = append(s.conditions, c)
 	}
@@ -56,13 +53,31 @@ func (s *scanner) compileConditions(fields []column.Field, options expr.Options)
 		s.pruneOrder = append(s.pruneOrder, index)
 	}
 	slices.SortStableFunc(s.pruneOrder, func(a, b int) int { return compareTrueFirst(s.conditions[a].usesTime, s.conditions[b].usesTime) })
+	s.keyIntervals = s.listKeyIntervals()
 	return nil
 }
 
-func compareTrueFirst(a, b bool) int {
-	rank := map[bool]int{false: 1}
-	return cmp.Compare(rank[a], rank[b])
+func (s *scanner) newCondition(operand sql.Expression) (condition, error) {
+	c := condition{expression: operand, getProgram: sync.OnceValues(func() (*expr.Program, error) { return expr.CompileFilter(operand, s.fields, s.options) })}
+	if index, interval := s.parseInterval(operand); interval != nil {
+		c.interval, c.inputs, c.isSimple, c.usesTime = interval, []int{index}, true, s.fields[index].Type.Kind.IsTemporal()
+		return c, nil
+	}
+	program, err := c.getProgram()
+	if err != nil {
+		return c, err
+	}
+	c.inputs, c.isSimple = program.UsedInputs(), isComparison(operand, s.findColumn)
+	for _, index := range c.inputs {
+		t := s.fields[index].Type
+		c.isSimple = c.isSimple && (t.Kind != column.KindString || t.LowCardinality) && len(t.Elements) == 0
+		c.isStringTest = len(c.inputs) == 1 && t.Equal(column.String) && program.IsDeterministic() && !program.CanFail()
+		c.usesTime = c.usesTime || t.Kind.IsTemporal()
+	}
+	return c, nil
 }
+
+func compareTrueFirst(a, b bool) int { return cmp.Compare(column.ToByte(b), column.ToByte(a)) }
 
 var comparisons = []string{"equals", "notEquals", "less", "lessOrEquals", "greater", "greaterOrEquals", "in", "notIn", "isNull", "isNotNull"}
 

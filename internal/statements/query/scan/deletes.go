@@ -2,10 +2,10 @@ package scan
 
 import "lodestone.example/lodestone.git/internal/storage/part"
 
-// removeDeletedRows removes from the current rows of the granule those that filter finds. It reports whether there were any.
-func (w *worker) removeDeletedRows(filter *part.RowFilter) (hasRemoved bool, err error) {
+// removeDeletedRows removes from the current rows of the granule those that filter finds.
+func (w *worker) removeDeletedRows(filter *part.RowFilter) error {
 	if filter == nil {
-		return false, nil
+		return nil
 	}
 	if w.deleteReader == nil {
 		w.deleteReader = part.NewReader(w.Snapshot.Table, w.defaults)
@@ -13,7 +13,7 @@ func (w *worker) removeDeletedRows(filter *part.RowFilter) (hasRemoved bool, err
 	g := &w.granule
 	deleted, err := filter.FindRows(w.deleteReader, g.segment, g.index)
 	if len(deleted) == 0 {
-		return false, err
+		return err
 	}
 	w.passed = w.passed[:0]
 	for index := range uint32(g.block.RowCount) {
@@ -29,5 +29,5 @@ func (w *worker) removeDeletedRows(filter *part.RowFilter) (hasRemoved bool, err
 		}
 	}
 	g.keepRows(w.passed)
-	return true, nil
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 	"lodestone.example/lodestone.git/internal/storage/codec"
@@ -12,6 +13,9 @@ import (
 
 // maximumBatchBytes bounds the values of one column that the part lacks. It is several of the chunks in which they are computed.
 const maximumBatchBytes = 4 * part.MaximumGranuleBytes
+
+// maximumCachedBlockBytes is the size of a granule of 64-bit values.
+const maximumCachedBlockBytes = 8 * part.MaximumGranuleRows
 
 // granuleReader decodes the columns of one granule on demand, for a shrinking set of its rows.
 type granuleReader struct {
@@ -26,6 +30,8 @@ type granuleReader struct {
 	rows      []uint32 // The current rows within the granule. Valid unless isWhole.
 	isWhole   bool
 	readBytes uint64
+	// usesCache says that blocks come from the cache of lookups if it has them, and isAdmitted that the others are added to it.
+	usesCache, isAdmitted bool
 
 	whole   []column.Vector      // For each column, all its rows if they have been decoded.
 	buffers []column.Vector      // For each column, reusable storage for some rows of whole.
@@ -43,8 +49,36 @@ func newGranuleReader(reader *part.Reader, sources []plan.SourceColumn, reservat
 
 func (g *granuleReader) begin(segment *part.Segment, index int) {
 	g.segment, g.index, g.isWhole, g.readBytes, g.block.RowCount = segment, index, true, 0, segment.GetRowCount(index)
+	g.usesCache = false
 	clear(g.block.Vectors)
 	clear(g.whole)
+}
+
+func (g *granuleReader) enableCache() { g.usesCache, g.isAdmitted = true, g.segment.AdmitLookup() }
+
+// readCached returns all rows of a column, or nil.
+func (g *granuleReader) readCached(id schema.ColumnID) (column.Vector, error) {
+	if !g.usesCache {
+		return nil, nil
+	}
+	return g.reader.ReadCached(g.segment, g.index, id, g.isAdmitted)
+}
+
+// isCacheable is false for a column that can have long strings or arrays. A read decodes only the rows of those that it needs.
+func (g *granuleReader) isCacheable(t *column.Type) bool {
+	return t.LowCardinality || !t.Kind.IsString() && t.Elements == nil || g.segment.GetGranule(g.index).SizeBytes <= maximumCachedBlockBytes
+}
+
+// readInsertIndexes returns the current rows of the hidden column.
+func (g *granuleReader) readInsertIndexes() (column.Vector, error) {
+	whole, err := g.readCached(part.InsertColumnID)
+	if whole == nil && err == nil {
+		whole, err = g.reader.Read(g.segment, g.index, part.InsertColumnID)
+	}
+	if err != nil || g.isWhole {
+		return whole, err
+	}
+	return whole.Gather(g.rows), nil
 }
 
 // load sets the vectors of block for reads.
@@ -54,19 +88,32 @@ func (g *granuleReader) load(reads []columnRead) (err error) {
 		if g.details[index] < read.detail || g.block.Vectors[index] == nil && g.whole[index] == nil {
 			g.details[index], g.block.Vectors[index], g.whole[index] = read.detail, nil, nil
 		}
-		vector := g.block.Vectors[index]
-		switch {
-		case vector != nil:
+		if g.block.Vectors[index] != nil {
 			continue
-		case g.isWhole:
+		}
+		wasRead := g.whole[index] != nil
+		if !wasRead && g.usesCache && g.isCacheable(g.sources[index].Type) {
+			if g.whole[index], err = g.readCached(g.sources[index].ID); err != nil {
+				return err
+			}
+		}
+		vector := g.whole[index]
+		switch {
+		case vector == nil && g.isWhole:
 			vector, err = g.reader.ReadDetail(g.segment, g.index, g.sources[index].ID, nil, read.detail)
 			g.whole[index] = vector
-		case g.whole[index] != nil:
-			g.buffers[index] = column.GatherInto(g.buffers[index], g.whole[index], g.rows)
-			g.block.Vectors[index] = g.buffers[index]
-			continue
-		default:
+		case vector == nil:
 			vector, err = g.reader.ReadDetail(g.segment, g.index, g.sources[index].ID, g.rows, read.detail)
+		case g.isWhole:
+		case len(g.rows) > 0 && int(g.rows[len(g.rows)-1]-g.rows[0]) == len(g.rows)-1:
+			vector = vector.Slice(int(g.rows[0]), int(g.rows[0])+len(g.rows))
+		default:
+			g.buffers[index] = column.GatherInto(g.buffers[index], vector, g.rows)
+			vector = g.buffers[index]
+		}
+		if wasRead {
+			g.block.Vectors[index] = vector
+			continue
 		}
 		if err != nil {
 			return err
@@ -91,6 +138,14 @@ func (g *granuleReader) keepRows(rows []uint32) {
 	}
 	g.isWhole, g.block.RowCount = false, len(rows)
 	clear(g.block.Vectors)
+}
+
+// keepRange keeps rows [start, end) of the whole granule.
+func (g *granuleReader) keepRange(start, end int) {
+	if end-start < g.block.RowCount {
+		g.rows, g.isWhole, g.block.RowCount = column.FillRange(g.rows, start, end-start), false, end-start
+		clear(g.block.Vectors)
+	}
 }
 
 // visitChunks divides the current rows, so that a wide column which the part lacks is no larger than a stored one. It makes

@@ -19,10 +19,10 @@ func (w *worker) selectInserts(t *task) (hasRows bool, err error) {
 	return err == nil && (isSelected == nil || slices.Contains(isSelected, true)), err
 }
 
-// keepInserts keeps those rows of the whole current granule whose insert is selected.
+// keepInserts keeps those of the current rows of the granule whose insert is selected.
 func (w *worker) keepInserts(file *part.File, isSelected []bool) error {
 	g := &w.granule
-	vector, err := g.reader.Read(g.segment, g.index, part.InsertColumnID)
+	vector, err := g.readInsertIndexes()
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,8 @@ type partitionScan struct {
 // once first, because after a start the exact ranges cost a read of every file's footer (journal/999-nodes.md).
 func (s *scanner) selectPartitions(ctx context.Context, threadCount int) ([]*partitionScan, error) {
 	partitions, fileCount := s.Snapshot.Partitions, 0
-	candidates, err := s.newWorker(ctx, nil).prune(s.Snapshot.GetKeyBounds, len(partitions), 1<<len(s.conditions)-1)
+	first := s.newWorker()
+	candidates, err := first.prune(s.Snapshot.GetKeyBounds, len(partitions), selectAll(len(partitions), 1<<len(s.conditions)-1))
 	if err != nil {
 		return nil, err
 	}
@@ -40,7 +41,10 @@ func (s *scanner) selectPartitions(ctx context.Context, threadCount int) ([]*par
 	selected := make([]*partitionScan, len(candidates))
 	workerCount := min(threadCount, len(candidates), fileCount/filesPerWorker+1)
 	err = operator.RunWorkers(ctx, workerCount, func(ctx context.Context, workerIndex int) error {
-		w := s.newWorker(ctx, nil)
+		w := first
+		if workerIndex > 0 {
+			w = s.newWorker()
+		}
 		for position := workerIndex; position < len(candidates) && ctx.Err() == nil; position += workerCount {
 			index := candidates[position].index
 			ranges, err := w.pruneByPartitionKey(partitions[index], candidates[position].undecided)
@@ -67,7 +71,23 @@ func (w *worker) pruneByPartitionKey(partition *part.Partition, undecided condit
 			return partition.GetRanges(id), nil
 		}
 		return partition.GetKeyBounds(id)
-	}, 1, undecided)
+	}, 1, selectAll(1, undecided))
+}
+
+// selectFiles returns the files of partition that its ranges, and for conditions with an interval their own, do not exclude.
+func (w *worker) selectFiles(partition *part.Partition, undecided conditionSet) ([]selectedRange, error) {
+	selected, err := w.selectRanges(func(id schema.ColumnID) (part.Ranges, error) { return partition.GetRanges(id), nil }, 1, selectAll(1, undecided))
+	if len(selected) == 0 {
+		return nil, err
+	}
+	undecided = selected[0].undecided
+	selected = selectAll(len(partition.Files), undecided)
+	for _, index := range w.pruneOrder {
+		if c := &w.conditions[index]; c.interval != nil && undecided&(1<<index) != 0 && len(selected) > 0 {
+			selected = w.pruneByInterval(selected, index, partition.GetFileRanges(w.Columns[c.inputs[0]].ID))
+		}
+	}
+	return selected, nil
 }
 
 // finishTask replaces finished by its subtasks.

@@ -18,14 +18,27 @@ type selectedRange struct {
 // statistics returns the ranges of a column for the same list of row sets at each call.
 type statistics func(id schema.ColumnID) (part.Ranges, error)
 
-// prune returns those of count row sets in which all of the undecided conditions can be true.
-func (w *worker) prune(getRanges statistics, count int, undecided conditionSet) ([]selectedRange, error) {
+// selectAll returns count row sets with the same undecided conditions.
+func selectAll(count int, undecided conditionSet) []selectedRange {
 	selected := make([]selectedRange, count)
 	for index := range selected {
 		selected[index] = selectedRange{index: index, undecided: undecided}
 	}
+	return selected
+}
+
+// prune returns those of selected in which all of the undecided conditions can be true. It overwrites selected, whose indexes are below count.
+func (w *worker) prune(getRanges statistics, count int, selected []selectedRange) ([]selectedRange, error) {
 	for _, index := range w.pruneOrder {
-		if undecided&(1<<index) == 0 || len(selected) == 0 {
+		if !slices.ContainsFunc(selected, func(r selectedRange) bool { return r.undecided&(1<<index) != 0 }) {
+			continue
+		}
+		if c := &w.conditions[index]; c.interval != nil {
+			ranges, err := getRanges(w.Columns[c.inputs[0]].ID)
+			if err != nil {
+				return nil, err
+			}
+			selected = w.pruneByInterval(selected, index, ranges)
 			continue
 		}
 		for _, input := range w.conditions[index].inputs {
@@ -36,7 +49,8 @@ func (w *worker) prune(getRanges statistics, count int, undecided conditionSet) 
 			w.ranges[input] = ConvertRanges(ranges)
 		}
 		if w.analyzers[index] == nil {
-			w.analyzers[index] = w.conditions[index].program.NewRangeAnalyzer()
+			program, _ := w.conditions[index].getProgram() // newCondition has compiled it.
+			w.analyzers[index] = program.NewRangeAnalyzer()
 		}
 		verdicts := w.analyzers[index].Analyze(w.ranges, count)
 		clear(w.ranges)
@@ -113,8 +127,8 @@ func (s *scanner) orderPartitions(partitions []*partitionScan) []*partitionScan 
 }
 
 // selectRanges is prune, followed by the same for the cutoff. It orders the rest by their first key.
-func (w *worker) selectRanges(getRanges statistics, count int, undecided conditionSet) ([]selectedRange, error) {
-	selected, err := w.prune(getRanges, count, undecided)
+func (w *worker) selectRanges(getRanges statistics, count int, selected []selectedRange) ([]selectedRange, error) {
+	selected, err := w.prune(getRanges, count, selected)
 	if w.cutoff == nil || len(selected) == 0 {
 		return selected, err
 	}

@@ -5,6 +5,8 @@
 // evaluated, so its columns are not read. The rest are evaluated in order, each on the rows that passed the
 // previous ones, and the output columns are decoded only for the rows that pass all.
 //
+// A filter that fixes the first column of the sort key finds its rows by binary search instead: see lookup.go.
+//
 // Workers share a stack of tasks. A task for a partition or a part pushes smaller tasks, so both a few
 // large parts and many thousands of small ones are pruned and read in parallel.
 package scan
@@ -12,20 +14,27 @@ package scan
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/sql/layout"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
+
+// serialLookupDuration is how long a lookup runs on one worker. Each further one needs buffers and aggregate states of its own, which
+// cost more than most lookups.
+const serialLookupDuration = 2 * time.Millisecond
 
 // Counters measures a scan while it runs.
 type Counters struct {
@@ -68,12 +77,15 @@ type Request struct {
 type scanner struct {
 	Request
 	memory     *operator.Memory
+	options    expr.Options
+	fields     []column.Field // Those of Columns.
 	defaults   schema.Defaults
 	conditions []condition
 	pruneOrder []int // Indexes of conditions.
 	output     []columnRead
 
 	partitionKeyColumns []schema.ColumnID
+	keyIntervals        []keyInterval // Nil unless the scan is a lookup.
 
 	cutoff       *operator.Cutoff // Nil unless ORDER BY ... LIMIT sorts by one of Columns first.
 	cutoffColumn int
@@ -84,53 +96,49 @@ type scanner struct {
 	startingWorker *worker // The one that creates its consumer. It holds startMutex.
 }
 
-func newScanner(environment *operator.Environment, request Request) (*scanner, []column.Field, error) {
-	s := &scanner{Request: request, memory: environment.Memory}
-	fields := make([]column.Field, len(request.Columns))
+func newScanner(environment *operator.Environment, request Request) (*scanner, error) {
+	s := &scanner{Request: request, memory: environment.Memory, options: environment.Options, fields: make([]column.Field, len(request.Columns))}
 	for index, source := range request.Columns {
 		if stored := request.Snapshot.Table.FindColumnByID(source.ID); stored == nil || !stored.Type.Equal(source.Type) {
 			if request.Snapshot.Stale { // It can be from before ADD COLUMN, so another replica or a retry can succeed.
-				return nil, nil, errcode.New(errcode.AllReplicasAreStale, "the stale replica lacks column %s", source.TableName)
+				return nil, errcode.New(errcode.AllReplicasAreStale, "the stale replica lacks column %s", source.TableName)
 			}
-			return nil, nil, errcode.New(errcode.NoSuchColumnInTable, "column %s was dropped or changed while the query started", source.TableName)
+			return nil, errcode.New(errcode.NoSuchColumnInTable, "column %s was dropped or changed while the query started", source.TableName)
 		}
-		fields[index] = source.Field
+		s.fields[index] = source.Field
 	}
 	tableLayout, err := layout.Get(request.Snapshot.Table)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	s.defaults, s.partitionKeyColumns = tableLayout, tableLayout.GetPartitionKeyColumns()
-	return s, fields, s.compileConditions(fields, environment.Options)
+	return s, s.compileConditions()
 }
 
-// IsProvedEmpty reports whether the ranges of the partitions show that no row satisfies the filter of request. It reads no rows.
+// IsProvedEmpty reports whether the ranges of the partitions and files show that no row satisfies the filter of request. It reads no rows.
 func IsProvedEmpty(ctx context.Context, environment *operator.Environment, request Request) (bool, error) {
-	s, _, err := newScanner(environment, request)
+	s, err := newScanner(environment, request)
 	if err != nil {
 		return false, err
 	}
 	partitions, err := s.selectPartitions(ctx, 1)
-	for index := 0; index < len(partitions) && err == nil; index++ {
-		var selected []selectedRange
-		getRanges := func(id schema.ColumnID) (part.Ranges, error) { return partitions[index].GetRanges(id), nil }
-		if selected, err = s.newWorker(ctx, nil).prune(getRanges, 1, partitions[index].undecided); len(selected) > 0 {
-			return false, nil
-		}
+	var files []selectedRange
+	for index := 0; index < len(partitions) && len(files) == 0 && err == nil; index++ {
+		files, err = s.newWorker().selectFiles(partitions[index].Partition, partitions[index].undecided)
 	}
-	return err == nil, err
+	return err == nil && len(files) == 0, err
 }
 
 // NewStream returns the rows of request. The snapshot must stay valid until the stream has run.
 func NewStream(environment *operator.Environment, request Request) (operator.Stream, error) {
-	s, fields, err := newScanner(environment, request)
+	s, err := newScanner(environment, request)
 	if err != nil {
 		return operator.Stream{}, err
 	}
 	s.planReads()
 	stream := operator.Stream{}
 	for _, name := range request.Output {
-		stream.Fields = append(stream.Fields, fields[s.findColumn(name)])
+		stream.Fields = append(stream.Fields, s.fields[s.findColumn(name)])
 	}
 	stream.AcceptCutoff = func(cutoff *operator.Cutoff) {
 		if s.cutoffColumn = s.findColumn(cutoff.Key.Name); s.cutoffColumn >= 0 {
@@ -192,36 +200,58 @@ func (s *scanner) run(ctx context.Context, threadCount int, newConsumer func() o
 	if s.Scheduler != nil && rowCount >= part.MaximumGranuleRows { // A smaller scan costs about as much as its request.
 		s.cpuTask = s.Scheduler.NewScan()
 	}
-	return operator.RunWorkers(ctx, workerCount, func(ctx context.Context, _ int) error {
-		if s.Scheduler != nil {
-			finish, err := s.Scheduler.RegisterWorker(ctx)
-			if err != nil {
-				return err
-			}
-			defer finish()
+	if len(tasks) == 0 {
+		return ctx.Err()
+	}
+	first := s.newWorker()
+	first.start(newConsumer)
+	defer first.release()
+	if s.keyIntervals != nil && !s.IsStreamed && workerCount > 1 {
+		if isDone, err := first.runTasks(ctx, serialLookupDuration); isDone {
+			return err
 		}
-		defer context.AfterFunc(ctx, s.tasks.stop)()
-		w := s.newWorker(ctx, newConsumer)
-		defer w.release()
-		if s.cpuTask != nil {
-			w.slot = s.cpuTask.NewWorker()
+	}
+	return operator.RunWorkers(ctx, workerCount, func(ctx context.Context, index int) error {
+		w := first
+		if index > 0 {
+			w = s.newWorker()
+			w.start(newConsumer)
+			defer w.release()
 		}
-		for {
-			next, ok := s.tasks.pop(w.slot.Release)
-			if !ok {
-				return ctx.Err()
-			}
-			if err := w.waitForSlot(ctx); err != nil {
-				return err
-			}
-			w.subtasks = w.subtasks[:0]
-			if err := w.runTask(ctx, &next); err != nil {
-				return s.reportCorruption(next.file, err)
-			}
-			s.Counters.Steps.Add(1)
-			s.finishTask(next, w.subtasks)
-		}
+		_, err := w.runTasks(ctx, math.MaxInt64)
+		return err
 	})
+}
+
+// runTasks returns when the scan has ended, or with isDone false when it has run tasks for maximumDuration.
+func (w *worker) runTasks(ctx context.Context, maximumDuration time.Duration) (isDone bool, err error) {
+	defer w.slot.Release()
+	if w.ctx = ctx; w.Scheduler != nil {
+		finish, err := w.Scheduler.RegisterWorker(ctx)
+		if err != nil {
+			return true, err
+		}
+		defer finish()
+	}
+	defer context.AfterFunc(ctx, w.tasks.stop)()
+	for startTime := (time.Time{}); startTime.IsZero() || time.Since(startTime) < maximumDuration; {
+		next, ok := w.tasks.pop(w.slot.Release)
+		if !ok {
+			return true, ctx.Err()
+		}
+		if err := w.waitForSlot(ctx); err != nil {
+			return true, err
+		}
+		if w.subtasks = w.subtasks[:0]; startTime.IsZero() && maximumDuration < math.MaxInt64 {
+			startTime = time.Now()
+		}
+		if err := w.runTask(ctx, &next); err != nil {
+			return true, w.reportCorruption(next.file, err)
+		}
+		w.Counters.Steps.Add(1)
+		w.finishTask(next, w.subtasks)
+	}
+	return false, nil
 }
 
 // reportCorruption tells the replica if err says that file is corrupt, and returns err with a code.

@@ -57,7 +57,11 @@ func (w *worker) evaluateStrings(index int, values column.Vector) ([]uint8, erro
 	block.Vectors[w.conditions[index].inputs[0]] = values
 	w.Counters.ComputingCount.Add(1)
 	defer w.Counters.ComputingCount.Add(-1)
-	results, err := w.getEvaluator(index).Evaluate(block)
+	evaluator, err := w.getEvaluator(index)
+	if err != nil {
+		return nil, err
+	}
+	results, err := evaluator.Evaluate(block)
 	if err != nil {
 		return nil, err
 	}

@@ -20,6 +20,8 @@ const (
 	taskGranuleCount = 8
 	// countBlockRows bounds a block without columns, for which later steps can still compute constants.
 	countBlockRows = 1 << 16
+	// unprunedGranuleCount is the result of a lookup that costs less to read than the ranges of its segment cost to decode.
+	unprunedGranuleCount = 3
 )
 
 // worker is the state of one goroutine of a scan.
@@ -35,27 +37,31 @@ type worker struct {
 	evaluators []*expr.Evaluator
 	ranges     []expr.Range // For each column.
 
-	granule      granuleReader
-	deleteReader *part.Reader // Nil until used. It has its own buffers.
-	passed       []uint32
-	literalFlags []uint8
-	result       column.Block
+	granule        granuleReader
+	releaseBuffers func()
+	deleteReader   *part.Reader // Nil until used. It has its own buffers.
+	passed         []uint32
+	literalFlags   []uint8
+	result         column.Block
 }
 
-func (s *scanner) newWorker(ctx context.Context, newConsumer func() operator.Consumer) *worker {
-	w := &worker{
-		scanner: s, ctx: ctx, newConsumer: newConsumer,
-		analyzers: make([]*expr.RangeAnalyzer, len(s.conditions)), evaluators: make([]*expr.Evaluator, len(s.conditions)),
-		ranges:  make([]expr.Range, len(s.Columns)),
-		granule: newGranuleReader(part.NewReader(s.Snapshot.Table, s.defaults), s.Columns, s.memory.NewReservation()),
-	}
+// newWorker returns a worker that can only prune, until start is called.
+func (s *scanner) newWorker() *worker {
+	return &worker{scanner: s, analyzers: make([]*expr.RangeAnalyzer, len(s.conditions)), ranges: make([]expr.Range, len(s.Columns))}
+}
+
+func (w *worker) start(newConsumer func() operator.Consumer) {
+	w.newConsumer, w.evaluators = newConsumer, make([]*expr.Evaluator, len(w.conditions))
+	w.granule = newGranuleReader(part.NewReader(w.Snapshot.Table, w.defaults), w.Columns, w.memory.NewReservation())
 	w.granule.reader.Reserve = func(sizeBytes int) error { return w.granule.reservation.Reserve(int(w.granule.readBytes) + sizeBytes) }
-	return w
+	if w.releaseBuffers = w.granule.reader.BorrowBuffers(); w.cpuTask != nil {
+		w.slot = w.cpuTask.NewWorker()
+	}
 }
 
-// release returns the memory of the worker's buffers, and its slot.
+// release returns the memory of the buffers of a worker that has started.
 func (w *worker) release() {
-	w.slot.Release()
+	w.releaseBuffers()
 	w.granule.reservation.Release()
 	for _, evaluator := range w.evaluators {
 		if evaluator != nil {
@@ -100,17 +106,14 @@ func (w *worker) runTask(ctx context.Context, next *task) error {
 }
 
 func (w *worker) splitPartition(t task) error {
-	selected, err := w.selectRanges(func(id schema.ColumnID) (part.Ranges, error) { return t.partition.GetRanges(id), nil }, 1, t.undecided)
-	if len(selected) == 0 {
-		return err
-	}
-	for _, file := range t.partition.Files {
-		w.subtasks = append(w.subtasks, task{file: file, undecided: selected[0].undecided})
+	selected, err := w.selectFiles(t.partition.Partition, t.undecided)
+	for _, file := range selected {
+		w.subtasks = append(w.subtasks, task{file: t.partition.Files[file.index], undecided: file.undecided})
 	}
 	if w.cutoff != nil && w.cutoff.Key.Descending {
 		slices.Reverse(w.subtasks) // Newer parts tend to hold greater values.
 	}
-	return nil
+	return err
 }
 
 func (w *worker) splitFile(t task) error {
@@ -118,7 +121,11 @@ func (w *worker) splitFile(t task) error {
 	if err != nil {
 		return err
 	}
-	selected, err := w.selectRanges(t.file.GetSegmentRanges, segmentCount, t.undecided)
+	if segmentCount == 1 && w.cutoff == nil && w.areIntervals(t.undecided) { // selectFiles has used the same ranges.
+		t.segmentNumber = 1
+		return w.splitSegment(t)
+	}
+	selected, err := w.selectRanges(t.file.GetSegmentRanges, segmentCount, selectAll(segmentCount, t.undecided))
 	for _, segment := range selected {
 		w.subtasks = append(w.subtasks, task{file: t.file, segmentNumber: segment.index + 1, undecided: segment.undecided, deletes: t.deletes})
 	}
@@ -130,8 +137,8 @@ func (w *worker) splitSegment(t task) error {
 	if err != nil {
 		return err
 	}
-	selected, err := w.selectRanges(func(id schema.ColumnID) (part.Ranges, error) { return w.getGranuleRanges(segment, id) }, segment.GranuleCount(), t.undecided)
-	if err != nil {
+	selected, err := w.selectGranules(segment, t.undecided)
+	if len(selected) == 0 {
 		return err
 	}
 	deletes, err := t.deletes.OpenSegment(segment, t.segmentNumber-1)
@@ -143,6 +150,15 @@ func (w *worker) splitSegment(t task) error {
 		w.subtasks = append(w.subtasks, task{file: t.file, segment: segment, granules: granules, shared: shared, deletes: deletes})
 	}
 	return err
+}
+
+func (w *worker) selectGranules(segment *part.Segment, undecided conditionSet) (selected []selectedRange, err error) {
+	if !w.hasKeyCondition(undecided) {
+		selected = selectAll(segment.GranuleCount(), undecided)
+	} else if selected, err = w.findGranules(segment, undecided); err != nil || len(selected) <= unprunedGranuleCount && w.cutoff == nil {
+		return selected, err
+	}
+	return w.selectRanges(func(id schema.ColumnID) (part.Ranges, error) { return w.getGranuleRanges(segment, id) }, segment.GranuleCount(), selected)
 }
 
 func (w *worker) emit(block *column.Block) error {
@@ -196,17 +212,18 @@ func (w *worker) readGranules(ctx context.Context, t task) error {
 }
 
 func (w *worker) readGranule(undecided conditionSet, t task) error {
-	if t.isInsertSelected != nil {
-		if err := w.keepInserts(t.file, t.isInsertSelected); err != nil || w.granule.block.RowCount == 0 {
-			return err
-		}
+	undecided, err := w.applyKeyIntervals(undecided)
+	if err == nil && t.isInsertSelected != nil && w.granule.block.RowCount > 0 {
+		err = w.keepInserts(t.file, t.isInsertSelected)
 	}
-	// No condition of the query may fail on a deleted row.
-	hasDeletedRows, err := w.removeDeletedRows(t.deletes)
 	if err != nil || w.granule.block.RowCount == 0 {
 		return err
 	}
-	if shared := t.shared; shared != nil && t.isInsertSelected == nil && !hasDeletedRows && undecided.getFirst() == shared.condition {
+	// No condition of the query may fail on a deleted row.
+	if err := w.removeDeletedRows(t.deletes); err != nil || w.granule.block.RowCount == 0 {
+		return err
+	}
+	if shared := t.shared; shared != nil && w.granule.isWhole && undecided.getFirst() == shared.condition {
 		if err := w.applyShared(shared); err != nil {
 			return err
 		}
@@ -272,20 +289,28 @@ func (w *worker) applyCutoff() error {
 	return nil
 }
 
-func (w *worker) getEvaluator(index int) *expr.Evaluator {
+func (w *worker) getEvaluator(index int) (*expr.Evaluator, error) {
 	if w.evaluators[index] == nil {
-		w.evaluators[index] = w.conditions[index].program.NewEvaluator()
+		program, err := w.conditions[index].getProgram()
+		if err != nil {
+			return nil, err
+		}
+		w.evaluators[index] = program.NewEvaluator()
 	}
-	return w.evaluators[index]
+	return w.evaluators[index], nil
 }
 
-func (w *worker) applyCondition(index int) (err error) {
+func (w *worker) applyCondition(index int) error {
 	if err := w.granule.load(w.conditions[index].reads); err != nil {
 		return err
 	}
 	w.Counters.ComputingCount.Add(1)
 	defer w.Counters.ComputingCount.Add(-1)
-	if w.passed, err = w.getEvaluator(index).SelectRows(&w.granule.block, w.passed[:0]); err == nil {
+	evaluator, err := w.getEvaluator(index)
+	if err != nil {
+		return err
+	}
+	if w.passed, err = evaluator.SelectRows(&w.granule.block, w.passed[:0]); err == nil {
 		w.granule.keepRows(w.passed)
 	}
 	return err
