@@ -6,8 +6,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/klauspost/compress/gzip"
-	"github.com/klauspost/compress/zlib"
 	"github.com/klauspost/compress/zstd"
 	"github.com/pierrec/lz4/v4"
 
@@ -18,10 +16,7 @@ import (
 // maxPooledWindowBytes bounds the buffer that a body inherits from an earlier one without a reservation.
 const maxPooledWindowBytes = 2 << 20
 
-var (
-	gzipReaderPool = sync.Pool{New: func() any { return new(gzip.Reader) }}
-	sourcePool     = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 32<<10) }}
-)
+var sourcePool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 32<<10) }}
 
 type contentReader struct {
 	encoding string
@@ -61,16 +56,13 @@ func (r *contentReader) openDecoder() (err error) {
 		return err
 	}
 	switch r.encoding {
-	case "gzip", "x-gzip":
-		decoder := gzipReaderPool.Get().(*gzip.Reader)
-		r.decoder, err = decoder, decoder.Reset(r.source)
+	case "gzip", "x-gzip", "deflate":
+		streams := deflateStreamsPool.Get().(*deflateStreams)
+		streams.isGzip = r.encoding != "deflate"
+		r.decoder, err = streams, streams.openStream(r.source)
 	case "zstd":
 		decoder := zstdDecoderPool.Get().(*zstd.Decoder)
 		r.decoder, err = decoder, decoder.Reset(&zstdFrames{source: r.source, window: &r.window})
-	case "deflate":
-		streams := &zlibStreams{source: r.source}
-		r.decoder = streams
-		streams.current, err = zlib.NewReader(r.source)
 	case "lz4":
 		frames := &lz4Frames{source: r.source, window: &r.window}
 		r.decoder, err = lz4.NewReader(frames), frames.peekFrameHeader()
@@ -80,22 +72,6 @@ func (r *contentReader) openDecoder() (err error) {
 		err = errcode.New(errcode.BadArguments, "%.32q is not supported: expected gzip, deflate, zstd, lz4 or br", r.encoding)
 	}
 	return err
-}
-
-// zlibStreams reads concatenated streams, as ClickHouse does. A zlib reader ignores what follows its first.
-type zlibStreams struct {
-	source  *bufio.Reader
-	current io.Reader
-}
-
-func (z *zlibStreams) Read(destination []byte) (int, error) {
-	length, err := z.current.Read(destination)
-	if err == io.EOF { //nolint:errorlint // io.EOF is never wrapped.
-		if _, err = z.source.Peek(1); err == nil {
-			err = z.current.(zlib.Resetter).Reset(z.source, nil)
-		}
-	}
-	return length, err
 }
 
 func (r *contentReader) Read(destination []byte) (int, error) {
@@ -116,8 +92,8 @@ func (r *contentReader) Close() error {
 	switch decoder := r.decoder.(type) {
 	case nil:
 		return nil
-	case *gzip.Reader:
-		gzipReaderPool.Put(decoder)
+	case *deflateStreams:
+		deflateStreamsPool.Put(decoder)
 	case *zstd.Decoder:
 		if decoder.Reset(nil) == nil && r.window.sizeBytes <= maxPooledWindowBytes {
 			zstdDecoderPool.Put(decoder)
