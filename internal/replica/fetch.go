@@ -28,6 +28,7 @@ type fetchRequest struct {
 	TableVersion    uint64 // The one that the requester has applied.
 	RequestedRanges []inventory.RequestedRange
 	Suspended       []fileHeader // The downloads that a peer with the same bytes resumes.
+	AcceptsTail     bool         `cbor:",omitzero"` // The requester knows fileHeader.TailBytes.
 }
 
 // fileHeader precedes the bytes of a file. The zero value only reports progress in the verification of the next one.
@@ -36,6 +37,8 @@ type fileHeader struct {
 	SizeBytes uint64
 	Checksum  uint64 // Of the whole file. The replicas' copies of a merged part can differ.
 	Offset    uint64 // Of the first byte that follows.
+	// TailBytes from the end of the file precede it. They have its footer, with which the receiver verifies each segment as it arrives.
+	TailBytes uint64 `cbor:",omitzero"`
 }
 
 const (
@@ -118,7 +121,7 @@ func (g *group) runFetch(ctx context.Context, fetch *inventory.Fetch, idleTimeou
 	releaseSlot := sync.OnceFunc(func() { h.fetchSlots.Release(1) })
 	defer releaseSlot()
 	defer time.AfterFunc(maxFetchSlotDuration, releaseSlot).Stop()
-	request := &fetchRequest{Table: g.id.Table, RequestedRanges: fetch.RequestedRanges, Suspended: g.downloads.listHeaders()}
+	request := &fetchRequest{Table: g.id.Table, RequestedRanges: fetch.RequestedRanges, Suspended: g.downloads.listHeaders(), AcceptsTail: true}
 	g.runLocked(func() { request.TableVersion = g.machine.Manifest().Version })
 	stream, err := fetchMethod.Open(ctx, h.config.PeerClient, h.names[fetch.From], request)
 	if err != nil {
@@ -177,7 +180,8 @@ func (g *group) receiveFetchedFile(r *partstore.Receiver, stream *peer.Stream, h
 		return err
 	}
 	expected := manifest.NewPart{RowCount: header.File.RowCount, AttemptIDSum: header.File.AttemptIDSum, SizeBytes: header.SizeBytes}
-	target.header.Offset, err = r.CopyVerified(target.file, stream, expected, header.Offset)
+	target.header.TailBytes = 0
+	target.header.Offset, err = r.CopyVerified(target.file, stream, expected, header.Offset, header.TailBytes)
 	switch _, isInterrupted := errors.AsType[partstore.InterruptedError](err); {
 	case isInterrupted && target.header.Offset > 0:
 		g.suspendDownload(target)
@@ -214,14 +218,14 @@ func (g *group) handleFetch(ctx context.Context, request *fetchRequest, stream *
 		if g.checkFetchedFile(ctx, files[index], handle, options.Table, options.Deletes) != nil {
 			continue
 		}
-		header, err := prepareFile(ctx, files[index], handle, request.Suspended, reportProgress)
+		sender := partSender{stream: stream, filesystem: g.files.FS, path: handle.Path(), header: fileHeader{File: files[index]}}
+		err := errors.Join(sender.sendPart(ctx, handle, request, reportProgress), sender.close())
 		if errors.Is(err, part.ErrCorrupt) {
-			g.reportCorrupt(handle, err)
-			continue
-		} else if err != nil {
-			return err
+			if g.reportCorrupt(handle, err); sender.source == nil {
+				continue
+			}
 		}
-		if err := g.sendFile(stream, header, handle.Path()); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -238,36 +242,4 @@ func newProgressReporter(stream *peer.Stream, message any) func() error {
 		reportedAt = time.Now()
 		return cmp.Or(stream.Send(message), stream.Flush())
 	}
-}
-
-// prepareFile returns the header with which file is sent. Before a first transfer it verifies the file, so that corruption
-// is found here, where it can be repaired. The receiver verifies a resumed file, and after a failure starts it again.
-func prepareFile(ctx context.Context, file inventory.File, handle *part.File, suspended []fileHeader, reportProgress func() error) (fileHeader, error) {
-	summary, err := handle.Summary()
-	if err != nil {
-		return fileHeader{}, err
-	}
-	for _, header := range suspended {
-		if header.File == file && header.SizeBytes == summary.SizeBytes && header.Checksum == summary.Checksum {
-			return header, nil
-		}
-	}
-	return fileHeader{File: file, Checksum: summary.Checksum}, handle.Verify(ctx, func(int) error { return reportProgress() })
-}
-
-// sendFile sends header with the size of the file at path, and then its bytes from header.Offset.
-func (g *group) sendFile(stream *peer.Stream, header fileHeader, path string) error {
-	source, err := g.files.FS.Open(path)
-	if err != nil {
-		return err
-	}
-	info, err := source.Stat()
-	if err == nil {
-		header.SizeBytes = uint64(info.Size())
-		err = stream.Send(header)
-	}
-	if err == nil {
-		err = partstore.CopyFile(stream, source, int64(header.Offset), info.Size())
-	}
-	return errors.Join(err, source.Close())
 }

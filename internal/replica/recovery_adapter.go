@@ -2,6 +2,8 @@ package replica
 
 import (
 	"context"
+	"errors"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -111,7 +113,8 @@ func (r recoveryFiles) LimitWrites(file vfs.File) vfs.File {
 }
 
 func (r recoveryFiles) Send(stream *peer.Stream, path string) error {
-	return r.g.sendFile(stream, fileHeader{}, path)
+	sender := partSender{stream: stream, filesystem: r.g.files.FS, path: path}
+	return errors.Join(sender.sendUntil(math.MaxUint64), sender.close())
 }
 
 func (r recoveryFiles) Receive(stream *peer.Stream, expected inventory.File) (string, error) {

@@ -1,8 +1,8 @@
 package partstore
 
 import (
-	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 
@@ -51,7 +51,7 @@ func (r *Receiver) Receive(source io.Reader, path string, expected manifest.NewP
 	if filler, isFiller := file.(writecache.Filler); isFiller && r.Throttle == nil {
 		err = fillVerified(filler, source, expected)
 	} else {
-		_, err = r.CopyVerified(file, source, expected, 0)
+		_, err = r.CopyVerified(file, source, expected, 0, 0)
 	}
 	if err != nil {
 		return errors.Join(err, file.Close())
@@ -81,29 +81,27 @@ func (r *Receiver) syncLastFile() {
 // SyncAndClose makes the content of file durable, and closes it.
 func SyncAndClose(file vfs.File) error { return errors.Join(file.Sync(), file.Close()) }
 
-// CopyVerified appends the bytes of a part from offset to file, and returns the offset that it has reached.
-func (r *Receiver) CopyVerified(file vfs.File, source io.Reader, expected manifest.NewPart, offset uint64) (uint64, error) {
+// CopyVerified appends the bytes of a part from offset to file, and returns the offset that it has reached. source starts
+// with a copy of the part's last tailBytes. If those hold the footer, no byte is read back after it has left the page cache.
+func (r *Receiver) CopyVerified(file vfs.File, source io.Reader, expected manifest.NewPart, offset, tailBytes uint64) (uint64, error) {
+	if tailBytes > min(expected.SizeBytes, MaxTailBytes) {
+		return offset, fmt.Errorf("a part of %d bytes has a tail of %d", expected.SizeBytes, tailBytes)
+	}
 	buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
 	defer copyBuffers.Put(buffer)
-	var written io.ReaderAt = file
-	for offset < expected.SizeBytes {
-		chunk := buffer[:min(expected.SizeBytes-offset, copyBufferBytes)]
-		_, err := io.ReadFull(source, chunk)
-		if err == nil && r.Throttle != nil {
-			err = r.Throttle(len(chunk))
-		}
-		if err != nil {
-			return offset, InterruptedError{err}
-		}
-		if _, err := file.Write(chunk); err != nil {
-			return offset, err
-		}
-		if uint64(len(chunk)) == expected.SizeBytes {
-			written = bytes.NewReader(chunk)
-		}
-		offset += uint64(len(chunk))
+	arriving := &arrivingFile{
+		file: file, source: source, throttle: r.Throttle, buffer: buffer[:], tail: make([]byte, tailBytes),
+		writtenBytes: int64(offset), sizeBytes: int64(expected.SizeBytes),
 	}
-	return offset, verifyPart(written, int64(expected.SizeBytes), expected.RowCount, expected.AttemptIDSum)
+	if _, err := io.ReadFull(source, arriving.tail); err != nil {
+		return offset, InterruptedError{err}
+	}
+	verifyErr := verifyPart(arriving, arriving.sizeBytes, expected.RowCount, expected.AttemptIDSum)
+	// The transfer continues after a bad checksum in the tail, so that the sender finds its own corruption.
+	if err := arriving.finish(); err != nil {
+		return uint64(arriving.writtenBytes), err
+	}
+	return expected.SizeBytes, verifyErr
 }
 
 // fillVerified is CopyVerified for a whole part, without a buffer.
