@@ -2,12 +2,16 @@ package replica_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
@@ -170,5 +174,47 @@ func TestInterruptedFetchResumesOnlyFromTheSameBytes(t *testing.T) {
 				return err
 			})
 		})
+	}
+}
+
+// Each source has one corrupt part, so the first fetch meets one after it has sent most of that file.
+func TestSourceFindsCorruptionDuringTransfer(t *testing.T) {
+	const batchCount, corruptOffset = 600, 5 << 19
+	s := shardtest.New(t, shardtest.StartEtcd(t), "main")
+	s.Create()
+	s.Stop(2)
+	batches := make([]int, batchCount)
+	for batch := range batches {
+		batches[batch] = batch
+	}
+	s.Insert(batches...)
+	s.Optimize()
+	s.Sync()
+	directory := shardtest.DataDirectory + "/tables/" + shardtest.Table.UUID
+	for index, partition := range shardtest.Partitions {
+		disk := s.Replicas[index].Disk
+		s.WaitUntil("the merged part is corrupt", func(context.Context) error {
+			names, err := disk.List(directory + "/parts")
+			if names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, partition+"_") }); len(names) != 1 {
+				return fmt.Errorf("files %q, error %w", names, err)
+			}
+			file, err := disk.OpenReadWrite(directory+"/parts/"+names[0], vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			_, err = file.WriteAt([]byte("corrupt"), corruptOffset)
+			return errors.Join(err, file.Close())
+		})
+	}
+	s.Start(2)
+	s.WaitUntil("a source has detached its corrupt part", func(context.Context) error {
+		first, _ := s.Replicas[0].Disk.List(directory + "/detached")
+		second, _ := s.Replicas[1].Disk.List(directory + "/detached")
+		if len(first)+len(second) == 0 {
+			return errors.New("no file is detached")
+		}
+		return nil
+	})
+	s.Sync()
+	if actual := s.ReadShares(s.Replicas[2]); !maps.Equal(actual, shardtest.ListShares(batches...)) {
+		t.Errorf("the rebuilt replica has %d shares, expected those of %d batches", len(actual), batchCount)
 	}
 }
