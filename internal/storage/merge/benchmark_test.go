@@ -101,7 +101,7 @@ func BenchmarkRun(b *testing.B) {
 		{events, 50, 2, auto}, {events, 100, 100, auto}, {events, 100, 1000, auto}, {events, 100, 10_000, auto},
 		{events, 100, 10_000, part.CompressionNone}, {events, 100, 10_000, part.CompressionZstd},
 		{events, 8, 30_000, auto}, {events, 16, 30_000, auto}, {events, 32, 30_000, auto}, {events, 100, 30_000, auto},
-		{events, 10, 1_000_000, auto}, {events, 60, 300_000, auto},
+		{events, 16, 60_000, auto}, {events, 10, 1_000_000, auto}, {events, 60, 300_000, auto},
 		{orders, 32, 30_000, auto}, {orders, 100, 30_000, auto}, {metrics, 32, 30_000, auto}, {metrics, 100, 30_000, auto},
 		{cities, 32, 30_000, auto},
 	} {
