@@ -36,6 +36,8 @@ const (
 	mergeWorkerBytes = 128 << 20
 	// Above urgentMergePartCount parts, a large merge is no background work, because a backfill of large parts will wait for it.
 	urgentMergePartCount = 200
+	// A full write cache is as urgent as fullCachePartCount parts, because the page cache takes the further ones at several times the cost.
+	fullCachePartCount = 300
 	// Up to maxBatchedMerges merges of at most tinyMergeBytes share one selection, one sync of the directory and one event.
 	maxBatchedMerges = 64
 	tinyMergeBytes   = 512 << 10
@@ -134,7 +136,7 @@ func (g *group) runNextMerges(ctx context.Context, lane int) bool {
 	class := scheduler.Background
 	if lane == smallLane || partCount > urgentMergePartCount {
 		class = scheduler.Merge
-		defer scheduler.Default.ReportMergeBacklog(partCount)()
+		defer scheduler.Default.ReportMergeBacklog(max(partCount, int(g.files.WriteCache.GetProtectedShare()*fullCachePartCount)))()
 	}
 	wait.Wake(g.host.merges.wakeups[lane])
 	batchError := g.tasks.run(ctx, func(ctx context.Context) error { return g.runMergeBatch(ctx, runs, class, options) })
@@ -266,6 +268,9 @@ func (g *group) writeMerge(
 		summary, mergeError = merge.Run(ctx, file, sources, options)
 	}
 	if worker.Release(); mergeError == nil && !isTinyMerge(*job) {
+		for _, source := range sources { // A long query can delay their removal.
+			g.files.WriteCache.Unprotect(source.Path())
+		}
 		g.host.recordMergeTime(job.SizeBytes, task.GetUsedTime())
 	}
 	return path, func() error {

@@ -5,8 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
+	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/bufferstack"
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -21,7 +22,7 @@ const maxSharedBufferRows, sharedBufferBytes = 1000, 1 << 20
 // minInlinePartCount keeps inline parts out of the partitions of ordinary inserts, whose wide merges one such source would slow down.
 const minInlinePartCount = 16
 
-var partBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var partBuffers = bufferstack.Stack[[]byte]{IdleTimeout: 5 * time.Second}
 
 // partSource is the rows of one part, grouped by insert.
 type partSource struct {
@@ -65,7 +66,7 @@ func (s *Service) buildParts(requests []*commitRequest, selections []shard.Selec
 		if last := len(buffers) - 1; last >= 0 && source.result.RowCount <= maxSharedBufferRows && len(*buffers[last]) < sharedBufferBytes {
 			start = len(*buffers[last])
 		} else {
-			buffers = append(buffers, partBuffers.Get().(*[]byte))
+			buffers = append(buffers, partBuffers.Get())
 		}
 		buffer := buffers[len(buffers)-1]
 		data, err := builder.Build((*buffer)[:start], source.identity, part.CompressionAuto, source.blocks...)

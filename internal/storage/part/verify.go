@@ -36,12 +36,22 @@ type verifier struct {
 	offset   int64 // The end of the checked bytes.
 	chain    uint64
 	segments []segmentEntry // Those that have been checked.
+	// boundaries is the start of Segment.boundaries of the next segment, as far as its writer has checked the blocks.
+	boundaries []int64
+}
+
+// memoryFile is a reader that can show its content without a copy.
+type memoryFile interface {
+	// ViewAt returns some of the bytes from offset, or none. They are valid until the next call of any method.
+	ViewAt(offset int64) []byte
 }
 
 var verifierPool = sync.Pool{New: func() any { return new(verifier) }}
 
 // reset keeps only the buffers.
-func (v *verifier) reset() { *v = verifier{buffer: v.buffer, segments: v.segments[:0]} }
+func (v *verifier) reset() {
+	*v = verifier{buffer: v.buffer, segments: v.segments[:0], boundaries: v.boundaries[:0]}
+}
 
 func (s source) verify(sizeBytes int64, throttle func(bytes int) error) (*footer, error) {
 	v := verifierPool.Get().(*verifier)
@@ -85,10 +95,14 @@ func (v *verifier) checkSegments(f *footer) error {
 		if err != nil {
 			return err
 		}
-		if err := v.checkBlocks(append(segment.boundaries, entry.indexExtent.getEnd()), segment.salt); err != nil {
+		checkedCount := min(len(v.boundaries), len(segment.boundaries))
+		if !slices.Equal(v.boundaries, segment.boundaries[:checkedCount]) {
+			return NewCorruptionError(v.path, "the index of segment %d does not list the blocks that were written", len(v.segments))
+		}
+		if err := v.checkBlocks(append(segment.boundaries[checkedCount:], entry.indexExtent.getEnd()), segment.salt); err != nil {
 			return err
 		}
-		v.segments = append(v.segments, entry)
+		v.segments, v.boundaries = append(v.segments, entry), v.boundaries[:0]
 	}
 	return nil
 }
@@ -107,16 +121,40 @@ func (v *verifier) checkInserts(f *footer) (err error) {
 	return err
 }
 
-// VerifyWritten reads back from r, which is the output, what was written since the last call, and checks it as Verify
-// does. It can follow each segment, so that a large part need not stay in the page cache, and must follow Finish.
-func (w *Writer) VerifyWritten(r io.ReaderAt) error {
-	if w.footer.schema == nil { // The list of inserts is still open.
+// SetReadBack follows Begin. The writer then reads its output back from r, unless that is nil, and checks it as Verify does.
+// VerifyWritten must follow each segment but the last, and Finish.
+func (w *Writer) SetReadBack(r io.ReaderAt) { w.verifier.reader = r }
+
+// verifyColumnBlocks checks the unchecked blocks of the current segment, all of which have been flushed. So neither
+// the processor's cache nor that of the file has to hold a whole segment.
+func (w *Writer) verifyColumnBlocks() error {
+	v := &w.verifier
+	if v.reader == nil {
+		return nil
+	}
+	if v.offset == 0 {
+		if err := v.checkInserts(&w.footer); err != nil {
+			return err
+		}
+	}
+	checkedCount := len(v.boundaries)
+	if checkedCount == 0 {
+		v.boundaries = append(v.boundaries, w.dataOffset)
+	}
+	for _, sizeBytes := range w.blockSizes[len(v.boundaries)-1:] {
+		v.boundaries = append(v.boundaries, v.boundaries[len(v.boundaries)-1]+int64(sizeBytes))
+	}
+	return v.checkBlocks(v.boundaries[checkedCount:], w.footer.summary.AttemptIDSum)
+}
+
+// VerifyWritten checks all that has been written and not yet read back.
+func (w *Writer) VerifyWritten() error {
+	if w.verifier.reader == nil || w.footer.schema == nil { // Without a schema, the list of inserts is still open.
 		return nil
 	}
 	if err := w.flush(1); err != nil {
 		return err
 	}
-	w.verifier.reader = r
 	if w.footer.summary.SizeBytes == 0 {
 		return w.verifier.checkSegments(&w.footer)
 	}
@@ -129,10 +167,15 @@ func (w *Writer) VerifyWritten(r io.ReaderAt) error {
 
 // checkBlocks checks the consecutive blocks that end at the given offsets. It combines their reads.
 func (v *verifier) checkBlocks(ends []int64, salt uint64) error {
-	const readBytes = 256 << 10 // Fits into the L2 cache.
+	memory, isInMemory := v.reader.(memoryFile)
 	for len(ends) > 0 {
-		count := 1
-		for count < len(ends) && ends[count]-v.offset <= readBytes {
+		var data []byte
+		count, batchBytes := 1, 256<<10 // Fits into the L2 cache.
+		if isInMemory {
+			data = memory.ViewAt(v.offset)
+			batchBytes = len(data)
+		}
+		for count < len(ends) && ends[count]-v.offset <= int64(batchBytes) {
 			count++
 		}
 		batch := extent{v.offset, ends[count-1] - v.offset}
@@ -142,11 +185,14 @@ func (v *verifier) checkBlocks(ends []int64, salt uint64) error {
 				return err
 			}
 		}
-		if v.buffer, err = v.readBytes(v.buffer, batch); err != nil {
-			return err
+		if int64(len(data)) < batch.sizeBytes {
+			if v.buffer, err = v.readBytes(v.buffer, batch); err != nil {
+				return err
+			}
+			data = v.buffer
 		}
 		for _, end := range ends[:count] {
-			if block := v.buffer[v.offset-batch.offset : end-batch.offset]; len(block) > 0 {
+			if block := data[v.offset-batch.offset : end-batch.offset]; len(block) > 0 {
 				if _, err := v.checkBlock(block, v.offset, salt); err != nil {
 					return err
 				}

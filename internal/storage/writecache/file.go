@@ -16,13 +16,13 @@ const maxWriteBytes = 4 << 20
 // entry is the cached content of one file. It is immutable once the file is closed.
 type entry struct {
 	cache     *FS
-	usage     Usage
 	chunks    [][]byte // A ring buffer, which holds the end of the file.
 	sizeBytes int64
 	// referenceCount is one for the cache until the eviction, and one for each read in progress. At 0 the chunks are free.
 	referenceCount atomic.Int32
 
 	// Guarded by cache.mutex.
+	usage     Usage
 	path      string
 	element   *list.Element
 	closeTime time.Time
@@ -154,6 +154,14 @@ func (w *writer) ReadAt(buffer []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	return w.File.ReadAt(buffer, offset)
+}
+
+// ViewAt returns the bytes from offset to the end of their chunk, if they are in memory.
+func (w *writer) ViewAt(offset int64) []byte {
+	if e := w.entry; w.err == nil && e.getFirstOffset() <= offset && offset < e.sizeBytes {
+		return e.getMemory(offset, e.sizeBytes)
+	}
+	return nil
 }
 
 func (w *writer) Sync() error { return errors.Join(w.flush(), w.File.Sync()) }

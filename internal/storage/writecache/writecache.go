@@ -22,8 +22,10 @@ import (
 const (
 	// chunkBytes is the unit of allocation, and a multiple of every page size.
 	chunkBytes = 256 << 10
-	// maxFileBytes is the most memory that one file takes. It holds a segment of an ordinary part, which a merge reads back.
+	// maxFileBytes is the size of the largest ReadSoon file.
 	maxFileBytes = 64 << 20
+	// ringBytes is the most memory that a ReadLater file takes. It holds the block that a merge reads back, and stays in the L3 cache.
+	ringBytes = maxWriteBytes
 	// protectionDuration is how long a ReadSoon file cannot be evicted. When merges are behind, the oldest files are read
 	// next, so evicting them for new ones would make every read miss.
 	protectionDuration = 30 * time.Second
@@ -95,7 +97,10 @@ func (c *FS) WrapFile(file vfs.File, path string, sizeBytes uint64, usage Usage)
 	if c == nil || usage == Uncached || sizeBytes < c.minFileBytes || usage == ReadSoon && sizeBytes > maxFileBytes {
 		return file, false
 	}
-	chunks := c.allocateChunks(countChunks(int64(min(sizeBytes, maxFileBytes))), usage)
+	if usage == ReadLater {
+		sizeBytes = min(sizeBytes, ringBytes)
+	}
+	chunks := c.allocateChunks(countChunks(int64(sizeBytes)), usage)
 	if chunks == nil {
 		return file, false
 	}
@@ -104,12 +109,40 @@ func (c *FS) WrapFile(file vfs.File, path string, sizeBytes uint64, usage Usage)
 
 func countChunks(sizeBytes int64) int { return int((sizeBytes + chunkBytes - 1) / chunkBytes) }
 
+// getProtectedLimit returns the most chunks of ReadSoon files. The rest is left to ReadLater, because the merges that write
+// those files free the others.
+func (c *FS) getProtectedLimit() int { return len(c.arena) / chunkBytes * 7 / 8 }
+
+// GetProtectedShare returns how full the memory for ReadSoon files is, from 0 to 1. c can be nil.
+func (c *FS) GetProtectedShare() float64 {
+	if c == nil {
+		return 0
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return float64(c.chunkCounts[ReadSoon]) / float64(max(c.getProtectedLimit(), 1))
+}
+
+// Unprotect makes a ReadSoon file a ReadLater one. c can be nil.
+func (c *FS) Unprotect(path string) {
+	if c == nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if e := c.entries[path]; e != nil && e.usage == ReadSoon {
+		c.queues[ReadSoon].Remove(e.element)
+		c.chunkCounts[ReadSoon] -= len(e.chunks)
+		c.chunkCounts[ReadLater] += len(e.chunks)
+		e.usage, e.element = ReadLater, c.queues[ReadLater].PushBack(e)
+	}
+}
+
 // allocateChunks returns nil if fewer than count chunks are free or can be evicted. It never waits for a reader.
 func (c *FS) allocateChunks(count int, usage Usage) [][]byte {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	// A quarter is left to ReadLater, because the merges that write those files free the others.
-	isOverShare := func() bool { return usage == ReadSoon && c.chunkCounts[ReadSoon]+count > len(c.arena)/chunkBytes*3/4 }
+	isOverShare := func() bool { return usage == ReadSoon && c.chunkCounts[ReadSoon]+count > c.getProtectedLimit() }
 	c.evictWhileLocked(ReadSoon, func(oldest *entry) bool {
 		return (isOverShare() || len(c.freeChunks) < count) && time.Since(oldest.closeTime) > protectionDuration
 	})

@@ -83,6 +83,9 @@ func TestFileHasTheWrittenBytes(t *testing.T) {
 			require.NoError(t, err)
 			offset += count
 			start := random.IntN(offset)
+			if view := file.(*writer).ViewAt(int64(start)); !bytes.HasPrefix(data[start:offset], view) {
+				t.Fatalf("seed %d: the view of %d bytes at offset %d has other bytes", seed, len(view), start)
+			}
 			checkContent(t, file, start, data[start:offset])
 			if random.IntN(4) == 0 {
 				require.NoError(t, []func() error{file.Sync, file.SyncData}[random.IntN(2)]())
@@ -202,4 +205,22 @@ func TestFailedWriteFailsTheSyncAndIsNotCached(t *testing.T) {
 	if len(c.entries) != 0 || len(c.freeChunks) != 4 {
 		t.Errorf("%d cached files and %d free chunks, expected 0 and 4", len(c.entries), len(c.freeChunks))
 	}
+}
+
+func TestUnprotectedFileIsReadableUntilItsMemoryIsNeeded(t *testing.T) {
+	c, directory := newTestCache(t, vfs.Default, 8), t.TempDir()
+	merged, next, data := filepath.Join(directory, "merged"), filepath.Join(directory, "next"), generateBytes(0, 7*chunkBytes)
+	writeFile(t, c, merged, data, ReadSoon)
+	if share := c.GetProtectedShare(); share != 1 || writeFile(t, c, next, data, ReadSoon) {
+		t.Fatalf("protected share %v, expected 1 and no room for another file", share)
+	}
+	file := openFile(t, c, merged)
+	c.Unprotect(merged)
+	if share := c.GetProtectedShare(); share != 0 || c.findEntry(merged) == nil {
+		t.Fatalf("protected share %v, expected 0 and a cached file", share)
+	}
+	if !writeFile(t, c, next, generateBytes(1, len(data)), ReadSoon) {
+		t.Error("the next file is not cached")
+	}
+	checkContent(t, file, 0, data)
 }
