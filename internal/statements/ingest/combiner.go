@@ -22,9 +22,9 @@ const (
 	scatteredDelayFactor    = 8
 	// A backfill starts a further batch with minParallelBatchBytes for each part while minIdleCoreCount cores are idle, if a build takes
 	// at least one in buildTimeDivisor of a batch's time. Otherwise smaller parts would only add to the load of the disks and the registry.
-	minParallelBatchBytes = 4 << 20
+	minParallelBatchBytes = 2 << 20
 	minIdleCoreCount      = 3
-	buildTimeDivisor      = 3
+	buildTimeDivisor      = 4
 	// queueTimeout bounds the wait for the start of a batch while the queue saves none.
 	queueTimeout = 5 * time.Second
 	// minSaveTime is the remaining time below which an insert joins no batch, which would get its deadline.
