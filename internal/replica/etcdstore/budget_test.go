@@ -109,3 +109,25 @@ func TestSilentReplicaCausesProbeWithoutBudget(t *testing.T) {
 		t.Error("the read after SuspectMembers was not preceded by a probe")
 	}
 }
+
+func TestLateAnswerIsPreferredToUnprobedMember(t *testing.T) {
+	t.Parallel()
+	store := openLargeClusterStore(t, shardtest.StartEtcd(t), func(context.Context, any) error { return nil })
+	store.LimitProbes(1)
+	expected := store.GetMember()
+	if store.ProbeMembersTooBriefly(); store.GetMember() != expected {
+		t.Errorf("the store uses member %d, expected member %d, which has answered", store.GetMember(), expected)
+	}
+}
+
+func TestSilentMemberIsSkippedWithoutBudget(t *testing.T) {
+	t.Parallel()
+	store := openLargeClusterStore(t, shardtest.StartEtcd(t), func(context.Context, any) error { return nil })
+	store.LimitProbes(0)
+	store.SetMember(4)
+	store.RecordTimeout(4)
+	store.RecordTimeout(0)
+	if store.ProbeMembers(); store.GetMember() != 1 {
+		t.Errorf("the store uses member %d, expected member 1, the next without a timeout", store.GetMember())
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/connectivity"
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -29,7 +30,20 @@ func (s *Store) ProbeMembers() {
 	first := s.member
 	s.succeededAt = time.Now().Add(time.Hour) // No call probes by itself.
 	s.mutex.Unlock()
-	s.probeMembers(first, time.Hour)
+	s.probeMembers(first, time.Hour, 0)
+}
+
+// ProbeMembersTooBriefly is a search in which every answer is late.
+func (s *Store) ProbeMembersTooBriefly() { s.probeMembers(s.GetMember(), 0, time.Hour) }
+
+// LimitProbes replaces the budget with one of count probes, which is never refilled.
+func (s *Store) LimitProbes(count int) { s.speculation = rate.NewLimiter(0, count) }
+
+// RecordTimeout records that a call to member has timed out.
+func (s *Store) RecordTimeout(member int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.recordTimeout(member)
 }
 
 // SendWithoutTimeout probes the member in use, and sends it a transaction that only the store's other calls can end.

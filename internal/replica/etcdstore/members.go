@@ -83,9 +83,7 @@ func (s *Store) recordRaftTerm(member int, raftTerm uint64) {
 // The caller knows that another member answers. A member that only waits for a slow quorum answers the probe.
 func (s *Store) cancelCallsIfSilent(member int) {
 	state := &s.memberStates[member]
-	isSilent := func() bool {
-		return len(state.calls) > 0 && state.hasTimedOut && state.timeoutBytes == s.meter.GetReceivedBytes(s.addresses[member])
-	}
+	isSilent := func() bool { return len(state.calls) > 0 && s.isSilentSinceTimeout(member) }
 	s.mutex.Lock()
 	needsProbe, timeout := isSilent(), minTimeout+s.latency
 	s.mutex.Unlock()
@@ -142,44 +140,47 @@ func (s *Store) isMemberUnconfirmed() bool {
 
 // skipUnresponsiveMembers moves on to the next member that answers at all. During an election every member fails
 // in turn, and a retry would otherwise return to the dead or frozen leader with a longer timeout. Without a budget for
-// its probe, a member is used unprobed.
+// its probe, a member is used unprobed, unless it has stayed silent since a timeout.
 // The calls of all groups share one search.
 func (s *Store) skipUnresponsiveMembers(ctx context.Context) {
 	s.mutex.Lock()
 	first, timeout := s.member, probeTimeout+s.latency
 	s.mutex.Unlock()
 	select {
-	case <-s.searches.DoChan(strconv.Itoa(first), func() (any, error) { s.probeMembers(first, timeout); return nil, nil }):
+	case <-s.searches.DoChan(strconv.Itoa(first), func() (any, error) { s.probeMembers(first, timeout, lateProbeTimeout); return nil, nil }):
 	case <-ctx.Done():
 	}
 }
 
 // probeMembers passes over a member that is behind, as after a pause: it answers probes for seconds before it can answer a call.
-func (s *Store) probeMembers(first int, timeout time.Duration) {
-	chosen := -1
-	for offset := range s.members {
+//
+// The next member is probed after timeout, but a probe lasts lateTimeout longer. On a busy node all answers are late, and
+// a member that has given one is preferable to the next, which can be frozen.
+func (s *Store) probeMembers(first int, timeout, lateTimeout time.Duration) {
+	search := memberSearch{answers: make(chan probeAnswer, len(s.members)), chosen: -1}
+	unprobed := -1
+	for offset := 0; offset < len(s.members) && !search.isCurrent; offset++ {
 		member := (first + offset) % len(s.members)
 		if !s.allowProbe(member) {
-			if chosen < 0 {
-				s.replaceMember(first, member)
-				return
-			}
+			unprobed = member
 			break
 		}
-		result := s.probeMember(member, timeout)
-		if result == memberSilent {
+		search.pendingCount++
+		go func() { search.answers <- probeAnswer{member, s.probeMember(member, timeout+lateTimeout)} }()
+		if search.waitForAnswer(member, timeout) == memberSilent {
 			s.mutex.Lock()
 			s.recordTimeout(member)
 			s.mutex.Unlock()
 		}
-		if result == memberCurrent || result == memberBehind && chosen < 0 {
-			chosen = member
-		}
-		if result == memberCurrent {
-			break
-		}
 	}
+	if search.chosen < 0 {
+		search.waitForAnswer(-1, lateTimeout)
+	}
+	chosen := search.chosen
 	if chosen < 0 {
+		if unprobed >= 0 {
+			s.replaceMember(first, s.skipSilentMembers(unprobed))
+		}
 		return
 	}
 	s.replaceMember(first, chosen)
@@ -188,6 +189,57 @@ func (s *Store) probeMembers(first int, timeout time.Duration) {
 			go s.cancelCallsIfSilent(other)
 		}
 	}
+}
+
+// skipSilentMembers returns the first member from start that has not stayed silent since a timeout, or else start.
+func (s *Store) skipSilentMembers(start int) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for offset := range s.members {
+		if member := (start + offset) % len(s.members); !s.isSilentSinceTimeout(member) {
+			return member
+		}
+	}
+	return start
+}
+
+// isSilentSinceTimeout needs s.mutex.
+func (s *Store) isSilentSinceTimeout(member int) bool {
+	state := &s.memberStates[member]
+	return state.hasTimedOut && state.timeoutBytes == s.meter.GetReceivedBytes(s.addresses[member])
+}
+
+// memberSearch collects the answers of overlapping probes.
+type memberSearch struct {
+	answers      chan probeAnswer
+	pendingCount int
+	chosen       int // The member with the best answer so far, or -1.
+	isCurrent    bool
+}
+
+type probeAnswer struct {
+	member int
+	result probeResult
+}
+
+// waitForAnswer returns the result of awaited, which can be -1. It returns memberSilent after timeout, or if no probe is pending.
+// The answer of any current member ends the wait too.
+func (m *memberSearch) waitForAnswer(awaited int, timeout time.Duration) probeResult {
+	for expiry := time.After(timeout); m.pendingCount > 0; m.pendingCount-- {
+		select {
+		case answer := <-m.answers:
+			if m.isCurrent = answer.result == memberCurrent; m.isCurrent || answer.result == memberBehind && m.chosen < 0 {
+				m.chosen = answer.member
+			}
+			if m.isCurrent || answer.member == awaited {
+				m.pendingCount--
+				return answer.result
+			}
+		case <-expiry:
+			return memberSilent
+		}
+	}
+	return memberSilent
 }
 
 type probeResult uint8

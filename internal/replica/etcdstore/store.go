@@ -40,6 +40,8 @@ const (
 	maxAttempt = 100
 	// probeTimeout, plus the recent latency, bounds a read that a member answers from its own state.
 	probeTimeout = 50 * time.Millisecond
+	// lateProbeTimeout is how much longer a search waits for the answers if no member has given one in time.
+	lateProbeTimeout = 200 * time.Millisecond
 	// probeAfterIdle makes a follower probe before it campaigns. Its member can have died long ago, and the
 	// timeout of the campaign's full read would stall the shard's inserts.
 	probeAfterIdle = 5 * time.Second
