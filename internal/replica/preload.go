@@ -17,6 +17,9 @@ const (
 	minPreloadedPartCount = 1000
 	// Above maxPreloadedUnmergedCount, most new parts are merged before a query needs them.
 	maxPreloadedUnmergedCount = 1000
+	// maxPreloadSchedulingDelay postpones the preload while the process waits for CPU time, as when all nodes of a machine
+	// start at once. The scheduler ranks only the work of one process.
+	maxPreloadSchedulingDelay = 20 * time.Millisecond
 )
 
 // runPreload keeps the footers of large tables in the cache. Otherwise the first query after a start reads
@@ -24,17 +27,33 @@ const (
 func (h *Host) runPreload(ctx context.Context) {
 	for wait.Sleep(ctx, preloadInterval) {
 		for _, g := range *h.groups.Load() {
-			if snapshot := g.openPreloadSnapshot(); snapshot != nil {
-				worker := scheduler.Default.NewTask(scheduler.Background, time.Now()).NewWorker()
-				// Tables are usually partitioned by time, and most queries read the newest partitions.
-				for _, partition := range slices.Backward(snapshot.Partitions) {
-					if worker.Acquire(ctx) == nil {
-						partition.PreloadFooters(ctx)
-					}
-				}
-				worker.Release()
-				snapshot.Release()
+			if !h.isShortOfCPU() {
+				g.preloadFooters(ctx)
 			}
+		}
+	}
+}
+
+func (h *Host) isShortOfCPU() bool {
+	return time.Duration(h.schedulingDelay.Load()) > maxPreloadSchedulingDelay
+}
+
+func (g *group) preloadFooters(ctx context.Context) {
+	snapshot := g.openPreloadSnapshot()
+	if snapshot == nil {
+		return
+	}
+	defer snapshot.Release()
+	worker := scheduler.Default.NewTask(scheduler.Background, time.Now()).NewWorker()
+	defer worker.Release()
+	// Tables are usually partitioned by time, and most queries read the newest partitions.
+	for _, partition := range slices.Backward(snapshot.Partitions) {
+		if g.host.isShortOfCPU() {
+			g.runLocked(func() { g.preloadedIndex = 0 }) // The next call continues.
+			return
+		}
+		if worker.Acquire(ctx) == nil {
+			partition.PreloadFooters(ctx)
 		}
 	}
 }

@@ -97,7 +97,7 @@ func (r *restoreRun) run(ctx context.Context) (*shard.RestoreResponse, error) {
 				return response, err
 			}
 		}
-		if !wait.Sleep(ctx, restorePollInterval) {
+		if !r.waitForNextPoll(ctx) {
 			return nil, ctx.Err()
 		}
 		if reply.Leader == "" && reply.Outcome != replication.Done && time.Since(discoveredAt) > leaderDiscoveryInterval {
@@ -120,10 +120,15 @@ func (r *restoreRun) run(ctx context.Context) (*shard.RestoreResponse, error) {
 	}
 }
 
+// waitForNextPoll reports whether ctx is still active. The interval grows with the age of the command.
+func (r *restoreRun) waitForNextPoll(ctx context.Context) bool {
+	return wait.Sleep(ctx, restorePollInterval+time.Since(r.startedAt)/64)
+}
+
 // waitForReconciliation returns nil if the leadership ends, or if the parts have to be examined again.
 func (r *restoreRun) waitForReconciliation(ctx context.Context) (*shard.RestoreResponse, error) {
 	pendingCount, progressAt, comparedAt := -1, time.Now(), time.Now()
-	for wait.Sleep(ctx, restorePollInterval+time.Since(r.startedAt)/64) {
+	for r.waitForNextPoll(ctx) {
 		var progress replication.RestoreProgress
 		isLeader := false
 		if r.runLocked(func() { progress, isLeader = r.machine.GetRestoreProgress() }); !isLeader {

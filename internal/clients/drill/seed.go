@@ -35,15 +35,24 @@ func SetUp(ctx context.Context, target *Target, options Options) error {
 	if options.HasRollup {
 		statements = append(statements, workload.BuildAddRollup(options.getTable()))
 	}
-	for age := 1; age <= seedDayCount && options.SeedParts > 0; age++ {
-		statements = append(statements, options.buildMergeControl("STOP", getDay(time.Now(), age)))
+	run := func(ctx context.Context, statement string) error {
+		_, err := target.Shards[0].query(ctx, options.Timeout, statement)
+		return err
 	}
 	for _, statement := range statements {
-		if _, err := target.Shards[0].query(ctx, options.Timeout, statement); err != nil {
+		if err := run(ctx, statement); err != nil {
 			return err
 		}
 	}
-	return nil
+	if options.SeedParts == 0 {
+		return nil
+	}
+	// Each statement waits for the slowest shard, so they overlap. They start at one node, and so do not contend for the catalog.
+	const connectionCount = 16
+	now := time.Now()
+	return runClosedLoop(ctx, connectionCount, seedDayCount, func(ctx context.Context, _, index int) error {
+		return run(ctx, options.buildMergeControl("STOP", getDay(now, index+1)))
+	})
 }
 
 // Seed inserts until each replica of the selected shards has options.SeedParts active parts.

@@ -192,11 +192,11 @@ func (c *Client) openTransport(ctx context.Context, nodeName, address string) (t
 		local.serveTransport(serverEnd, nodeName)
 		return clientEnd, nil
 	}
-	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	dialed, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address) // newSocketTransport sets it.
 	if err != nil {
 		return nil, err
 	}
-	return newSocketTransport(dialed, c.config.TLS, tls.Client), nil
+	return newSocketTransport(dialed, c.config.Topology.GetShardCount(), c.config.TLS, tls.Client), nil
 }
 
 // recordFailure suspects the node, unless the caller cancelled ctx. After a failure of the connection

@@ -111,7 +111,7 @@ func (s *Server) Serve(listener net.Listener) {
 				time.Sleep(acceptRetryInterval)
 				continue
 			}
-			s.serveTransport(newSocketTransport(accepted, s.config.TLS, tls.Server), accepted.RemoteAddr().String())
+			s.serveTransport(newSocketTransport(accepted, s.config.Topology.GetShardCount(), s.config.TLS, tls.Server), accepted.RemoteAddr().String())
 		}
 	})
 	if !isStarted {

@@ -49,7 +49,7 @@ func startFreezableNode(t *testing.T) (*Server, *Client, *freezableListener) {
 	listener.resumed, listener.resume = context.WithCancel(t.Context())
 	go func() {
 		for accepted, err := socket.Accept(); err == nil; accepted, err = socket.Accept() {
-			server.serveTransport(freezableTransport{newSocketTransport(accepted, nil, nil), listener, listener.acceptedCount.Add(1)}, "test")
+			server.serveTransport(freezableTransport{newSocketTransport(accepted, 1, nil, nil), listener, listener.acceptedCount.Add(1)}, "test")
 		}
 	}()
 	nodes := testTopology.InitialShards[0]

@@ -20,8 +20,12 @@ type transport interface {
 	isClosed() bool
 }
 
-// keepAliveConfig detects a machine that lost power within 11 s, also on idle connections.
-var keepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 2 * time.Second, Count: 3}
+// getKeepAliveConfig detects a machine that lost power, also on idle connections: within 11 s up to 40 shards. A node can have
+// several connections to each shard, so above that the idle time grows, and the node's rate of probes does not.
+func getKeepAliveConfig(shardCount int) net.KeepAliveConfig {
+	const minIdleTime, idleTimePerShard = 5 * time.Second, 125 * time.Millisecond
+	return net.KeepAliveConfig{Enable: true, Idle: max(minIdleTime, time.Duration(shardCount)*idleTimePerShard), Interval: 2 * time.Second, Count: 3}
+}
 
 // socketTransport is a TCP connection, with or without TLS.
 type socketTransport struct {
@@ -31,9 +35,9 @@ type socketTransport struct {
 }
 
 // newSocketTransport wraps socket. startTLS is tls.Client or tls.Server, and tlsConfig can be nil.
-func newSocketTransport(socket net.Conn, tlsConfig *tls.Config, startTLS func(net.Conn, *tls.Config) *tls.Conn) *socketTransport {
+func newSocketTransport(socket net.Conn, shardCount int, tlsConfig *tls.Config, startTLS func(net.Conn, *tls.Config) *tls.Conn) *socketTransport {
 	created := &socketTransport{socket: socket.(*net.TCPConn), stream: socket}
-	_ = created.socket.SetKeepAliveConfig(keepAliveConfig)
+	_ = created.socket.SetKeepAliveConfig(getKeepAliveConfig(shardCount))
 	if tlsConfig != nil {
 		created.batcher = &batchingSocket{Conn: socket}
 		created.stream = startTLS(created.batcher, tlsConfig)

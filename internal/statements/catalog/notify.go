@@ -85,10 +85,12 @@ func (c *Catalog) notifySuspectedNode(nodeName string, request *notifyRequest) e
 	}
 }
 
-// handleNotifyGroup relays a notification. The group fetches a large entry from this node.
+// handleNotifyGroup relays a notification. The group fetches from this node what the notification lacks: a large entry, or the
+// entries before it, which overlapping statements can deliver later. Otherwise all nodes would connect to its source.
 func (c *Catalog) handleNotifyGroup(ctx context.Context, request *fanout.Request[notifyRequest]) (*[]*struct{}, error) {
 	notification := request.Body
-	if notification.Entry == nil && c.fetchThrough(ctx, notification.Source, notification.Head) == nil {
+	entry, err := consensus.DecodeEntry(notification.Entry)
+	if isSufficient := err == nil && c.current.Load().history.Contains(entry.Parent); !isSufficient && c.fetchThrough(ctx, notification.Source, notification.Head) == nil {
 		notification.Source = c.node.Name
 	}
 	return c.newNotifyTree(&notification, false).CallGroup(ctx, request.Nodes), nil
