@@ -19,7 +19,12 @@ ifneq ($(wildcard test/.python),)
 export LODESTONE_TEST_PYTHON ?= $(CURDIR)/test/.python/bin/python
 endif
 
-.PHONY: build check lint test race test-mutations install-linter install-node-packages install-python-packages release clean
+# The tests of backups to S3 skip themselves until `make install-s3-server` has run.
+ifneq ($(wildcard test/.seaweedfs),)
+export LODESTONE_TEST_SEAWEEDFS ?= $(CURDIR)/test/.seaweedfs/bin/weed
+endif
+
+.PHONY: build check lint test race test-mutations install-linter install-node-packages install-python-packages install-s3-server release clean
 
 build:
 	go build -buildvcs=auto -o bin/lodestone ./cmd/lodestone
@@ -50,6 +55,9 @@ install-node-packages:
 
 install-python-packages:
 	micromamba create -y -p "$(CURDIR)/test/.python" -c conda-forge python=3.13 clickhouse-connect=0.15.1
+
+install-s3-server:
+	micromamba create -y -p "$(CURDIR)/test/.seaweedfs" -c conda-forge seaweedfs=4.18
 
 # Static executables, without debug information.
 release:

@@ -58,6 +58,8 @@ type Config struct {
 	TLS          *TLS           `toml:"tls,omitempty"`
 	Users        []auth.Account `toml:"users,omitempty"`
 	Coordinators []Coordinator  `toml:"coordinators,omitempty"`
+
+	BackupDestinations []BackupDestination `toml:"backup_destinations,omitempty"`
 	// Nodes lists three nodes for each shard. Their order within a shard is their replica index.
 	Nodes []Node `toml:"nodes"`
 

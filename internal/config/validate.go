@@ -64,6 +64,7 @@ func (c *Config) Validate() error {
 	v.checkNodes(c.Nodes)
 	v.checkCoordinators(c)
 	v.checkCredentials(c)
+	v.checkBackupDestinations(c.BackupDestinations)
 	return errors.Join(v.problems[:min(len(v.problems), maxProblemCount)]...)
 }
 

@@ -273,13 +273,18 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	n.host.GetDiskBudget().SetSpaceReclaimer(queryDisk.ReclaimSpace)
 	queryLog := querylog.New(filepath.Join(n.DataDirectory, "query_log"), querylog.DefaultFileBytes)
 	n.runUntilCleanup(func(ctx context.Context) { queryLog.Run(ctx, n.Logger) })
-	statements := engine.New(engine.Config{QueryLog: queryLog, Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory,
+	backupDestinations, err := openBackupDestinations(cluster)
+	if err != nil {
+		return err
+	}
+	statements := engine.New(engine.Config{BackupDestinations: backupDestinations, QueryLog: queryLog, Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Ingest: inserts, Streams: streamService,
 		Projections: n.startProjections(tables, partCache, budget),
 		Logger:      n.Logger, QueryMemoryLimitBytes: budget.queryBytes, QueryDisk: queryDisk})
 	statements.RegisterMetrics(prometheus.DefaultRegisterer)
 	n.runUntilCleanup(statements.GetKafka().Run)
 	n.runUntilCleanup(statements.RunDeletes)
+	n.runUntilCleanup(statements.GetBackups().DropAbandonedTables)
 	n.runUntilCleanup(statements.RunExpiries)
 	n.runUntilCleanup(func(ctx context.Context) { statements.RunArchives(ctx, delayedExpiries) })
 	var monitor coordinator.Monitor

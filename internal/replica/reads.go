@@ -165,7 +165,11 @@ func (g *group) createSnapshot(position manifest.Position, options part.ReadOpti
 		return nil, errcode.New(errcode.AllReplicasAreStale, "replica %s is at schema version %d, and the query needs version %d",
 			g.host.node.Name, state.Version, max(options.MinimumVersion, 1))
 	}
-	index = min(index, cmp.Or(options.MaximumIndex, index))
+	if index = min(index, cmp.Or(options.MaximumIndex, index)); options.CheckIndex != nil {
+		if err := options.CheckIndex(index); err != nil {
+			return nil, err
+		}
+	}
 	snapshot := &part.Snapshot{Table: g.table, Deletes: g.createDeletes(g.table), RowDigest: g.table.Deletes.GetLastVersion(), Index: index, Stale: isStale, ReportCorrupt: g.reportCorrupt}
 	var versions []*partstore.PartitionVersion
 	if options.SelectsRejected {

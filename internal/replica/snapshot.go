@@ -117,12 +117,12 @@ func (g *group) fetchSnapshot(ctx context.Context, request replication.SnapshotR
 // sends the records that are applied meanwhile, and ends with the manifest of that time.
 type snapshotTransfer struct {
 	blockSender
-	group     *group
-	epoch     manifest.Epoch
-	chunks    [][]byte
-	entries   [][]byte // They follow chunks.
-	unindexed replication.IndexRange
-	voidedAt  uint64
+	group        *group
+	epoch        manifest.Epoch
+	chunks       [][]byte
+	entries      [][]byte // They follow chunks.
+	unindexed    replication.IndexRange
+	reindexIndex uint64
 }
 
 func (g *group) handleSnapshot(ctx context.Context, request *snapshotRequest, stream *peer.Stream) error {
@@ -130,7 +130,7 @@ func (g *group) handleSnapshot(ctx context.Context, request *snapshotRequest, st
 	var knownIndex uint64
 	err := t.visitSnapshot(func(snapshot *replication.Snapshot) {
 		t.encodeHistory(snapshot)
-		t.unindexed, t.voidedAt = snapshot.Unindexed, snapshot.Manifest.VoidedAt
+		t.unindexed, t.reindexIndex = snapshot.Unindexed, snapshot.Manifest.GetReindexIndex()
 		knownIndex, g.blockSenders = snapshot.Manifest.GetSharedIndex(request.Request.Known), append(g.blockSenders, &t.blockSender)
 	})
 	if err != nil {
@@ -193,7 +193,7 @@ func (t *snapshotTransfer) sendQueued(isLast bool) error {
 	err := t.visitSnapshot(func(snapshot *replication.Snapshot) {
 		queued, t.queued = t.queued, nil
 		hasAllRecords := slices.Contains(t.group.blockSenders, &t.blockSender) &&
-			t.unindexed.After >= t.unindexed.Through && snapshot.Manifest.VoidedAt == t.voidedAt
+			t.unindexed.After >= t.unindexed.Through && snapshot.Manifest.GetReindexIndex() == t.reindexIndex
 		if isLast && hasAllRecords {
 			t.encodeHistory(snapshot)
 		}

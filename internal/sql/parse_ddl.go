@@ -229,7 +229,7 @@ func (p *parser) parseAlter() *AlterTable {
 func (p *parser) parseAlterCommand() AlterCommand {
 	command := AlterCommand{Kind: acceptAny(p, AddColumn, DropColumn, CommentColumn, ModifyTTL, RemoveTTL, ModifyComment,
 		DropPartition, DetachPartition, AttachPartition, Freeze, Unfreeze, AttachBackup, ModifyQuery, AddProjection, DropProjection, MaterializeProjection,
-		AddShards, MoveStream, SkipStream, ResumeStreams)}
+		AddShards, MoveStream, SkipStream, ResumeStreams, ForgetBackupDestination)}
 	switch command.Kind {
 	case ModifyQuery:
 		command.Query = p.parseSelect()
@@ -254,6 +254,8 @@ func (p *parser) parseAlterCommand() AlterCommand {
 		p.parseShardCount(&command)
 	case MoveStream, SkipStream:
 		p.parseStreamTarget(&command)
+	case ForgetBackupDestination:
+		command.BackupName = p.parseString()
 	case AttachBackup:
 		command.BackupName = p.parseString()
 		if p.token.is("PARTITION") {

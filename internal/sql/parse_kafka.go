@@ -39,8 +39,10 @@ func (p *parser) parseSystemKafka() *SystemKafka {
 // HiddenSecret stands for a password in every output.
 const HiddenSecret = "[HIDDEN]"
 
-// secretPattern also matches the spellings of Kafka's own clients, which a user can try, and the source of a dictionary.
-var secretPattern = regexp.MustCompile(`(?i)sasl[._]password|key[._]password|jaas[._]config|\bsource\b(?s:.*?)\bpassword\b`)
+// secretPattern also matches the spellings of Kafka's own clients, which a user can try, the source of a dictionary, and the
+// remote locations and the password of a backup.
+var secretPattern = regexp.MustCompile(`(?i)sasl[._]password|key[._]password|jaas[._]config|\b(source|backup|restore)\b(?s:.*?)\bpassword\b|` +
+	`\b(backup|restore)\b(?s:.*?)\b(s3|azureblobstorage)\s*(\(|/\*|--|#)`)
 
 // HideSecrets returns the text of a statement up to its first secret. It needs no valid syntax.
 func HideSecrets(text string) string {

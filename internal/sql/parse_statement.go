@@ -8,8 +8,8 @@ import (
 )
 
 // unsupportedStatements are the first words of ClickHouse's other statements.
-var unsupportedStatements = newKeywordSet(`ATTACH BACKUP BEGIN COMMIT DETACH GRANT MOVE REPLACE
-	RESTORE REVOKE ROLLBACK UNDROP WATCH`)
+var unsupportedStatements = newKeywordSet(`ATTACH BEGIN COMMIT DETACH GRANT MOVE REPLACE
+	REVOKE ROLLBACK UNDROP WATCH`)
 
 func (p *parser) parseStatement() Statement {
 	if p.accept("INSERT") {
@@ -62,6 +62,10 @@ func (p *parser) parseStatementBody() Statement {
 		return &Set{Options{Settings: p.parseSettings()}}
 	case p.accept("KILL"):
 		return p.parseKill()
+	case p.accept("BACKUP"):
+		return p.parseBackup(false)
+	case p.accept("RESTORE"):
+		return p.parseBackup(true)
 	case p.accept("DELETE"):
 		return p.parseDelete()
 	case p.token.is("UPDATE"):

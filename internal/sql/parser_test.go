@@ -267,7 +267,7 @@ var errorCases = []struct {
 	{"SELECT a FROM t LIMIT 1 WITH TIES", errcode.NotImplemented, "WITH TIES"},
 	{"ALTER TABLE t ON CLUSTER main UPDATE a = 2 WHERE a = 1", errcode.NotImplemented, "a mutation (ALTER TABLE ... UPDATE)"},
 	{"ALTER TABLE t MODIFY COLUMN a UInt8", errcode.NotImplemented, "ALTER TABLE ... MODIFY COLUMN"},
-	{"BACKUP TABLE t TO Disk('a', 'b')", errcode.NotImplemented, "BACKUP"},
+	{"BACKUP TABLE t TO Memory('a')", errcode.NotImplemented, "backup engine Memory"},
 	{"CREATE MATERIALIZED VIEW v AS SELECT 1", errcode.SyntaxError, "TO or ENGINE"},
 	{"CREATE MATERIALIZED VIEW v TO t ENGINE = MergeTree AS SELECT 1", errcode.SyntaxError, "a view with TO"},
 	{"CREATE MATERIALIZED VIEW v REFRESH EVERY 1 HOUR TO t AS SELECT 1", errcode.NotImplemented, "REFRESH"},

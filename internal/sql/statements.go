@@ -115,7 +115,7 @@ type AlterCommand struct {
 	LoadedPartitions []Partition          // AttachBackup.
 	Projection       ProjectionDefinition // Only AddProjection sets more than its Name.
 	Query            *Select              // ModifyQuery.
-	BackupName       string               // Freeze, Unfreeze and AttachBackup.
+	BackupName       string               // Freeze, Unfreeze and AttachBackup. The destination of ForgetBackupDestination.
 	Stream           string               // MoveStream and SkipStream.
 	Target           uint64               // The shard of MoveStream, the offset of SkipStream, or the shard count of AddShards or 0.
 }

@@ -84,6 +84,17 @@ const (
 	ProjectionNotUsed                Code = 584
 	HaveDependentObjects             Code = 630
 	DeduplicationIsNotPossible       Code = 764
+	CannotOpenFile                   Code = 76
+	DropSizeExceeded                 Code = 359
+	S3Error                          Code = 499
+	BackupAlreadyExists              Code = 598
+	BackupNotFound                   Code = 599
+	BackupVersionNotSupported        Code = 600
+	BackupDamaged                    Code = 601
+	WrongBaseBackup                  Code = 603
+	BackupEntryNotFound              Code = 605
+	CannotRestoreTable               Code = 608
+	CannotBackupTable                Code = 647
 	KeeperException                  Code = 999
 	StdException                     Code = 1001
 )
@@ -169,6 +180,17 @@ var descriptions = map[Code]struct {
 	ProjectionNotUsed:                {"PROJECTION_NOT_USED", http.StatusBadRequest},
 	HaveDependentObjects:             {"HAVE_DEPENDENT_OBJECTS", http.StatusBadRequest},
 	DeduplicationIsNotPossible:       {"DEDUPLICATION_IS_NOT_POSSIBLE", http.StatusBadRequest},
+	CannotOpenFile:                   {"CANNOT_OPEN_FILE", http.StatusBadRequest},
+	DropSizeExceeded:                 {"TABLE_SIZE_EXCEEDS_MAX_DROP_SIZE_LIMIT", http.StatusBadRequest},
+	S3Error:                          {"S3_ERROR", http.StatusBadRequest},
+	BackupAlreadyExists:              {"BACKUP_ALREADY_EXISTS", http.StatusBadRequest},
+	BackupNotFound:                   {"BACKUP_NOT_FOUND", http.StatusNotFound},
+	BackupVersionNotSupported:        {"BACKUP_VERSION_NOT_SUPPORTED", http.StatusBadRequest},
+	BackupDamaged:                    {"BACKUP_DAMAGED", http.StatusBadRequest},
+	WrongBaseBackup:                  {"WRONG_BASE_BACKUP", http.StatusBadRequest},
+	BackupEntryNotFound:              {"BACKUP_ENTRY_NOT_FOUND", http.StatusNotFound},
+	CannotRestoreTable:               {"CANNOT_RESTORE_TABLE", http.StatusBadRequest},
+	CannotBackupTable:                {"CANNOT_BACKUP_TABLE", http.StatusBadRequest},
 	KeeperException:                  {"KEEPER_EXCEPTION", http.StatusServiceUnavailable},
 	StdException:                     {"STD_EXCEPTION", http.StatusInternalServerError},
 }

@@ -49,7 +49,8 @@ func (d Deletes) GetLastVersion() uint64 {
 	return d.Pending[len(d.Pending)-1].Version
 }
 
-// MayHaveDeletedRows reports whether a part can store fewer rows than were inserted. A forced generation can have given up a delete.
+// MayHaveDeletedRows reports whether a part can store fewer rows than were inserted. A forced generation can have given up a delete, and
+// a backup can have followed or preceded one.
 func (t *Table) MayHaveDeletedRows() bool {
-	return t.Deletes.GetLastVersion() != 0 || len(t.SkippedColumnIDs) > 0
+	return t.Deletes.GetLastVersion() != 0 || len(t.SkippedColumnIDs) > 0 || t.Restored != nil
 }

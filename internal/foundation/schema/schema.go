@@ -91,6 +91,8 @@ type Table struct {
 	AbandonedVersions []InsertRange `json:"abandoned_versions,omitempty"`
 
 	Deletes Deletes `json:"deletes,omitzero"`
+	// Restored is set for a table that RESTORE has created.
+	Restored *Restored `json:"restored,omitempty"`
 	// SkippedColumnIDs holds the ranges that forced generations have skipped. Only abandoned DDL has used them.
 	SkippedColumnIDs []ColumnIDRange `json:"skipped_column_ids,omitempty"`
 

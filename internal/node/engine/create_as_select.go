@@ -13,9 +13,6 @@ import (
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
-// stagingPrefix begins the name of a table that CREATE TABLE ... AS SELECT is filling.
-const stagingPrefix = "_tmp_create_"
-
 // createTableAsSelect fills the table under another name, so that its own name never shows it without its rows.
 func (x *execution) createTableAsSelect(ctx context.Context, statement sql.CreateTable) error {
 	name, source := x.qualify(statement.Table), statement.Select
@@ -43,7 +40,7 @@ func (x *execution) createTableAsSelect(ctx context.Context, statement sql.Creat
 		return err
 	}
 	staging := statement
-	staging.Table, staging.OrReplace = sql.TableName{Database: name.Database, Name: stagingPrefix + uuid.NewString()}, false
+	staging.Table, staging.OrReplace = sql.TableName{Database: name.Database, Name: ddl.CreationPrefix + uuid.NewString()}, false
 	err := x.changeCatalog(ctx, &staging)
 	if err != nil && !errcode.Is(err, errcode.Unfinished) {
 		return err

@@ -114,7 +114,13 @@ func (x *execution) commitDelete(ctx context.Context, planned *ddl.DeleteRows, c
 	if planned.Delete.ConditionID, err = x.config.Host.StoreCondition(ctx, planned.Definition, condition); err != nil {
 		return err
 	}
-	return x.changeCatalog(ctx, planned)
+	if err := x.changeCatalog(ctx, planned); err != nil {
+		return err
+	}
+	if err := x.backups.RecordDeletes(ctx, planned.Definition.UUID); err != nil {
+		return errcode.NewPermanent(errcode.Unfinished, "the rows are hidden, and the rest is tried again until system.mutations shows is_done: %w", err)
+	}
+	return nil
 }
 
 // waitForDeletes waits until the rows of the present deletes of a table have left the disk of this node if level is 1, or all disks if it is higher.
@@ -143,11 +149,15 @@ func (e *Engine) finishDeletes(ctx context.Context, table *schema.Table) error {
 		return err
 	}
 	request := maintenanceRequest{Action: applyDeletesAction, TableUUID: table.UUID, TableVersion: table.Deletes.GetLastVersion()}
+	recordError := e.backups.RecordDeletes(ctx, table.UUID)
 	// After its first answer, a replica can have fetched a file from one that had not finished.
 	for round := 0; round < 2 && table.Deletes.Pending != nil; round++ {
 		if err := e.maintainReplicas(ctx, e.listNodes(table, true), request); err != nil {
 			return err
 		}
+	}
+	if recordError != nil { // The end of a delete erases its condition.
+		return recordError
 	}
 	if err := e.config.Catalog.Execute(ctx, &ddl.FinishDeletes{TableUUID: table.UUID, Version: request.TableVersion}, ""); err != nil {
 		return err

@@ -23,6 +23,7 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/settings"
+	"lodestone.example/lodestone.git/internal/statements/backup"
 	"lodestone.example/lodestone.git/internal/statements/catalog"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
 	"lodestone.example/lodestone.git/internal/statements/kafka"
@@ -30,23 +31,25 @@ import (
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/projection"
 	"lodestone.example/lodestone.git/internal/statements/streams"
+	"lodestone.example/lodestone.git/internal/storage/objectstore"
 )
 
 // Config holds the dependencies of an Engine.
 type Config struct {
-	Topology      *topology.Topology
-	NodeName      string
-	DataDirectory string
-	PeerClient    *peer.Client
-	PeerServer    *peer.Server // New registers the handlers of the engine and of its query executor.
-	Catalog       *catalog.Catalog
-	Host          *replica.Host
-	Shards        *shard.Client
-	Ingest        *ingest.Service
-	Projections   *projection.Store
-	Streams       *streams.Service
-	QueryLog      *querylog.Log
-	Logger        *slog.Logger
+	Topology           *topology.Topology
+	NodeName           string
+	DataDirectory      string
+	PeerClient         *peer.Client
+	PeerServer         *peer.Server // New registers the handlers of the engine and of its query executor.
+	Catalog            *catalog.Catalog
+	Host               *replica.Host
+	Shards             *shard.Client
+	Ingest             *ingest.Service
+	Projections        *projection.Store
+	Streams            *streams.Service
+	QueryLog           *querylog.Log
+	BackupDestinations []*objectstore.Store
+	Logger             *slog.Logger
 	// QueryMemoryLimitBytes bounds the memory of all queries on this node. 0 means the default of package query.
 	QueryMemoryLimitBytes int64
 	// QueryDisk holds the temporary files of queries. It can be nil.
@@ -55,12 +58,14 @@ type Config struct {
 
 // Engine executes statements on one node. It is safe for concurrent use.
 type Engine struct {
-	config       Config
-	node         topology.Node
-	executor     *query.Executor
-	systemTables map[string]*query.VirtualTable
-	processes    processList
-	kafka        *kafka.Service
+	config           Config
+	node             topology.Node
+	executor         *query.Executor
+	systemTables     map[string]*query.VirtualTable
+	processes        processList
+	kafka            *kafka.Service
+	backups          *backup.Service
+	backupOperations backupOperations
 	// backupStatements maps each running backupStatement of this node to the function that checks it.
 	backupStatements sync.Map
 	// archiveWrites lets the nodes that finish a slow archive share one attempt.
@@ -82,6 +87,9 @@ func New(config Config) *Engine {
 	})
 	e.kafka = kafka.New(kafka.Config{Services: e.getViewServices(), Topology: config.Topology, Node: e.node,
 		PeerClient: config.PeerClient, PeerServer: config.PeerServer, IsLeader: config.Host.IsLeader, Logger: config.Logger})
+	e.backups = backup.New(backup.Config{Topology: config.Topology, NodeName: config.NodeName, PeerClient: config.PeerClient, PeerServer: config.PeerServer,
+		Catalog: config.Catalog, Host: config.Host, Shards: config.Shards, Destinations: config.BackupDestinations, Logger: config.Logger, ArchiveRollups: e.archiveRollups})
+	measurePartsMethod.Handle(config.PeerServer, e.handleMeasureParts)
 	killMethod.Handle(config.PeerServer, e.handleKill)
 	maintainMethod.Handle(config.PeerServer, e.handleMaintenance)
 	checkBackupStatementMethod.Handle(config.PeerServer, e.handleCheckBackupStatement)
@@ -144,7 +152,12 @@ func (x *execution) execute(ctx context.Context, statement sql.Statement) error 
 	if err := x.checkClusterNames(statement); err != nil {
 		return err
 	}
+	if err := x.checkDropSize(ctx, statement); err != nil {
+		return err
+	}
 	switch node := statement.(type) {
+	case *sql.Backup:
+		return x.runBackup(ctx, node)
 	case *sql.Select:
 		return x.runQuery(ctx, node, x.output)
 	case *sql.Insert:
@@ -190,6 +203,9 @@ func (x *execution) execute(ctx context.Context, statement sql.Statement) error 
 	case *sql.AlterTable:
 		if kind := node.Commands[0].Kind; len(node.Commands) == 1 && (kind == sql.Freeze || kind == sql.Unfreeze || kind == sql.AttachBackup) {
 			return x.runBackupCommand(ctx, node)
+		}
+		if len(node.Commands) == 1 && node.Commands[0].Kind == sql.ForgetBackupDestination {
+			return x.forgetBackupDestination(ctx, node)
 		}
 		if sql.HasAddShards(node.Commands) {
 			return x.addShards(ctx, node)

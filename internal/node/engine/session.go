@@ -91,6 +91,8 @@ func canHaveTimeValue(statement sql.Statement) bool {
 	switch node := statement.(type) {
 	case *sql.CreateDatabase, *sql.DropDatabase, *sql.CreateTable, *sql.CreateView, *sql.CreateNamedQuery, *sql.DropTable, *sql.Rename, *sql.Truncate:
 		return false
+	case *sql.Backup:
+		return slices.ContainsFunc(node.Elements, func(element sql.BackupElement) bool { return element.Partitions != nil })
 	case *sql.System:
 		return node.Partition.Value != nil
 	case *sql.Optimize:
@@ -130,6 +132,8 @@ func getRequiredRole(statement sql.Statement) (auth.Role, string) {
 		return auth.Admin, "SYSTEM " + string(node.Kind)
 	case *sql.Optimize:
 		return auth.Admin, "OPTIMIZE"
+	case *sql.Backup:
+		return auth.Admin, "BACKUP or RESTORE"
 	case *sql.CheckTable:
 		return auth.Admin, "CHECK TABLE"
 	}

@@ -28,6 +28,7 @@ const databaseEngine = "Atomic"
 
 func (e *Engine) defineSystemTables() map[string]*query.VirtualTable {
 	return map[string]*query.VirtualTable{
+		"backups":            e.defineBackups(),
 		"clusters":           e.defineClusters(),
 		"columns":            e.defineColumns(),
 		"databases":          e.defineDatabases(),

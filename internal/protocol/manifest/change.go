@@ -19,16 +19,18 @@ const (
 	StartMerges
 	// DeleteRows marks the version of a schema.Delete of a statement. It changes no part.
 	DeleteRows
+	// IndexParts makes each replica read the block IDs of all earlier parts from their files. It ends a RESTORE, which has logged none of them.
+	IndexParts
 )
 
 // IsKnown reports whether this release can apply the operation.
-func (o Operation) IsKnown() bool { return DropPartition <= o && o <= DeleteRows }
+func (o Operation) IsKnown() bool { return DropPartition <= o && o <= IndexParts }
 
 func (o Operation) String() string {
 	if !o.IsKnown() {
 		return "unknown operation"
 	}
-	return [...]string{"DROP", "DETACH", "ATTACH", "STOP MERGES", "START MERGES", "DELETE"}[o-DropPartition]
+	return [...]string{"DROP", "DETACH", "ATTACH", "STOP MERGES", "START MERGES", "DELETE", "INDEX"}[o-DropPartition]
 }
 
 // Change is the DDL between two versions of a table. It applies only to a manifest at PreviousVersion.
@@ -120,8 +122,12 @@ func (m *Manifest) applyChange(change *Change) (changed []string) {
 
 // applyOperation applies operation to the block numbers up to index, and returns the partitions that it changed.
 func (m *Manifest) applyOperation(operation Operation, partitionID string, index uint64) []string {
-	if operation == DeleteRows {
+	switch operation {
+	case DeleteRows:
 		m.DeletedAt = index
+		return nil
+	case IndexParts:
+		m.IndexedAt = index
 		return nil
 	}
 	changed := []string{partitionID}

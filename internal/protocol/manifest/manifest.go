@@ -135,6 +135,8 @@ type Summary struct {
 	Views ViewHistory `cbor:"100,keyasint,omitzero"`
 	// DeletedAt is the index of the last change with DeleteRows.
 	DeletedAt uint64 `cbor:"90,keyasint,omitempty"`
+	// IndexedAt is the index of the change with IndexParts, or 0.
+	IndexedAt uint64 `cbor:"110,keyasint,omitempty"`
 	// Deliveries has the last of each shard. It is replaced, not modified.
 	Deliveries []Delivery `cbor:"80,keyasint,omitempty"`
 }
@@ -180,11 +182,14 @@ func (m *Manifest) IsExpired(ticket Ticket) bool {
 	return ticket.Epoch < epoch || ticket.Epoch == epoch && ticket.Sequence < m.TicketFloor
 }
 
+// GetReindexIndex returns the index of the last entry that made the replicas read block IDs from part files, or 0.
+func (m *Manifest) GetReindexIndex() uint64 { return max(m.VoidedAt, m.IndexedAt) }
+
 // GetSharedIndex returns the index up to which a replica that has applied known needs no records of this
-// history's block ID index. After a void, the records of the surviving parts are read from their files again.
+// history's block ID index. After a void or IndexParts, the records of earlier parts are read from their files again.
 // A history from part files shares no records with the journals from before it.
 func (m *Manifest) GetSharedIndex(known Position) uint64 {
-	if !m.Contains(known) || known.Index < m.VoidedAt || known.Epoch < m.RebuiltIn {
+	if !m.Contains(known) || known.Index < m.GetReindexIndex() || known.Epoch < m.RebuiltIn {
 		return 0
 	}
 	return known.Index

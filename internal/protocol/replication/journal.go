@@ -199,6 +199,9 @@ func (g *Group) applyThrough(index uint64) {
 		for _, void := range entry.Void {
 			g.markUnindexed(getSurvivorRange(void))
 		}
+		if g.manifest.IndexedAt == g.manifest.Index() {
+			g.markUnindexed(IndexRange{Through: g.manifest.IndexedAt})
+		}
 		if g.leadership != nil {
 			g.leadership.markApplied(g.manifest, entry)
 			g.failVoidedWaiters(entry.Void)

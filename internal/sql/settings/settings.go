@@ -71,6 +71,8 @@ type Settings struct {
 	DescribeIncludeSubcolumns   bool
 	CheckQuerySingleValueResult bool
 	AllowDeletedRows            bool
+	MaxTableSizeToDrop          uint64
+	MaxPartitionSizeToDrop      uint64
 	MutationsSync               int
 	BackupRowCount              string // Empty if it is not set.
 	AllowNonEmptyTables         bool

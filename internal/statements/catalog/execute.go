@@ -29,14 +29,11 @@ const (
 // Execute runs a statement that ddl.Plan accepts. It returns when every group of the table has logged the statement, and two
 // nodes of each of its shards have installed it. If a statement that fails can have an effect, its error is a permanent Unfinished.
 func (c *Catalog) Execute(ctx context.Context, statement sql.Statement, sessionDatabase string) error {
-	request := ddl.Request{FormatVersion: c.config.FormatVersion, Statement: statement, Database: sessionDatabase, Topology: c.config.Topology}
-	request.DescribeQuery, request.CheckProjection, request.CheckRollup = c.config.DescribeQuery, c.config.CheckProjection, c.config.CheckRollup
 	var entry ddl.Entry
 	var planError error
 	checkClient := func() error { return cmp.Or(ctx.Err(), clientconn.Check(ctx)) }
 	isProposed, err := c.commit(ctx, checkClient, func(state *ddl.State, confirmed confirmation) (*ddl.Change, error) {
-		request.UUID, request.ShardCount = c.generateTableUUID(state), c.config.Topology.GetShardCount()
-		entry, planError = ddl.Plan(state, request)
+		entry, planError = c.planStatement(state, statement, sessionDatabase)
 		if entry.Change != nil && confirmed.Divergence != "" {
 			return nil, errors.New(confirmed.Divergence)
 		}
@@ -61,6 +58,29 @@ func (c *Catalog) Execute(ctx context.Context, statement sql.Statement, sessionD
 	if shards, err := c.finishStatement(ctx, entry); err != nil {
 		outcome := fmt.Sprintf("the statement is in the catalog, but is pending in %s, where it will finish later", formatShards(shards))
 		return newUnfinishedError(outcome, entry.Change, err)
+	}
+	return nil
+}
+
+func (c *Catalog) planStatement(state *ddl.State, statement sql.Statement, sessionDatabase string) (ddl.Entry, error) {
+	request := ddl.Request{FormatVersion: c.config.FormatVersion, Statement: statement, Database: sessionDatabase, Topology: c.config.Topology}
+	request.DescribeQuery, request.CheckProjection, request.CheckRollup = c.config.DescribeQuery, c.config.CheckProjection, c.config.CheckRollup
+	request.UUID, request.ShardCount = c.generateTableUUID(state), c.config.Topology.GetShardCount()
+	return ddl.Plan(state, request)
+}
+
+// CheckStatements returns the first error of statements, if they ran in their order on this node's copy. They may add operations only
+// to tables that they create. See ddl.State.Apply.
+func (c *Catalog) CheckStatements(statements []sql.Statement) error {
+	state := c.GetState()
+	for _, statement := range statements {
+		entry, err := c.planStatement(state, statement, "")
+		if err != nil {
+			return err
+		}
+		if entry.Change != nil {
+			state = state.Apply(entry.Change)
+		}
 	}
 	return nil
 }

@@ -123,6 +123,9 @@ type ReadOptions struct {
 	// MaximumIndex, if not 0, omits each file with rows of a later log entry. A merged file can also have earlier rows,
 	// so the caller must check Snapshot.RowDigest.
 	MaximumIndex uint64
+	// CheckIndex, if not nil, can refuse a snapshot with the files up to index. The state of the replica does not change between its last
+	// call and the snapshot.
+	CheckIndex func(index uint64) error
 }
 
 // Snapshot is the active parts of one table on one replica. Its files exist until Release is called.

@@ -121,6 +121,9 @@ func (s *State) applyArchiveStep(step *ArchiveStep) {
 func describeViews(table *schema.Table) (views manifest.Views) {
 	for _, rollup := range table.Rollups {
 		if firstVersion := max(rollup.FirstVersion, 1); table.IsRollupSource() {
+			if table.Restored != nil && firstVersion <= table.Restored.Version { // The view covers parts that precede its entry in the log.
+				firstVersion = 1
+			}
 			views.FirstVersion = min(cmp.Or(views.FirstVersion, firstVersion), firstVersion)
 			views.ArchiveVersion = max(views.ArchiveVersion, rollup.ArchivedVersion, rollup.PendingVersion)
 		}

@@ -80,6 +80,14 @@ func Plan(state *State, request Request) (Entry, error) {
 		err = p.expireRows(statement)
 	case *FinishDeletes:
 		p.finishDeletes(statement)
+	case *SetBackupDestination:
+		err = p.setBackupDestination(statement)
+	case *StageRestore:
+		err = p.stageRestore(statement)
+	case *PlaceStreams:
+		err = p.placeStreams(statement)
+	case *PublishRestore:
+		err = p.publishRestore(statement)
 	case *sql.CreateDatabase:
 		err = p.createDatabase(statement)
 	case *sql.DropDatabase:

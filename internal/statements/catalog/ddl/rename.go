@@ -10,6 +10,9 @@ import (
 	"lodestone.example/lodestone.git/internal/sql"
 )
 
+// CreationPrefix begins the name of a table that CREATE TABLE ... AS SELECT is filling.
+const CreationPrefix = "_tmp_create_"
+
 // PublishTable gives a table that CREATE TABLE ... AS SELECT has filled under StagingName the name of that statement.
 type PublishTable struct {
 	*sql.CreateTable

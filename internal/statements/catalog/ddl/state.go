@@ -62,6 +62,8 @@ type Table struct {
 	KafkaPassword string                `json:"kafka_password,omitempty"`
 	IsStopped     bool                  `json:"is_stopped,omitempty"`
 	KafkaTopics   map[string]KafkaTopic `json:"kafka_topics,omitempty"`
+	// BackupDestinations names the destinations in which each DELETE is recorded, because they can have earlier rows of the table.
+	BackupDestinations []string `json:"backup_destinations,omitempty"`
 }
 
 // IsStored reports whether the table has rows of its own.

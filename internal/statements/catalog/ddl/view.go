@@ -17,6 +17,9 @@ import (
 
 // This file has what all materialized views share: their names, their columns, and the statements that they forbid.
 
+// InnerTablePrefix and the UUID of a view form the name of the target that it owns.
+const InnerTablePrefix = ".inner_id."
+
 // QueryDescriber returns the result columns of the query of view over source. It fails if the query reads another table.
 type QueryDescriber func(view, source *schema.Table) ([]column.Field, error)
 
@@ -129,7 +132,7 @@ func (p *planner) qualifyViewQuery(query *sql.Select) (text string, source *sche
 func (p *planner) defineViewTarget(view *schema.Table, statement *sql.CreateView, columns []sql.ColumnDefinition) (target *schema.Table, err error) {
 	if statement.To == nil {
 		create := *statement.Storage
-		create.Table, create.Columns = sql.TableName{Database: view.Database, Name: ".inner_id." + view.UUID}, columns
+		create.Table, create.Columns = sql.TableName{Database: view.Database, Name: InnerTablePrefix + view.UUID}, columns
 		if err := p.createTable(&create); err != nil {
 			return nil, err
 		}

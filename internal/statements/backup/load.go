@@ -1,0 +1,96 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	rules "lodestone.example/lodestone.git/internal/protocol/backup"
+	"lodestone.example/lodestone.git/internal/protocol/stream"
+	"lodestone.example/lodestone.git/internal/replica"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// maximumRangesPerEntry keeps an entry with long stream names within one registry transaction.
+const maximumRangesPerEntry = 500
+
+// loadShard gives this node's shard of a staging table the parts and the offsets of a shardList. A repeat skips those that it has.
+func (s *Service) loadShard(ctx context.Context, t *transfer) error {
+	record, err := s.findTable(ctx, t.TableUUID, t.TableVersion)
+	if err != nil {
+		return err
+	}
+	table := record.Definition
+	list, err := readShardList(ctx, t.backup, t.Directory)
+	if err != nil {
+		return err
+	}
+	list.Parts = slices.DeleteFunc(list.Parts, func(stored storedPart) bool { return !includesPartition(t.PartitionIDs, stored.PartitionID) })
+	deletes, err := compileDeletes(ctx, t.backup.store, table, t.DeleteKeys)
+	if err != nil {
+		return err
+	}
+	if err := runForEach(ctx, concurrentFileCount, len(list.Parts), func(ctx context.Context, index int) error {
+		return s.loadPart(ctx, t, list.Parts[index], replica.ImportRequest{Table: table, Block: rules.MakePartBlock(table.UUID, index), Deletes: deletes})
+	}); err != nil {
+		return err
+	}
+	node, _ := s.Topology.FindNode(s.NodeName)
+	for ranges := range slices.Chunk(list.Offsets, maximumRangesPerEntry) {
+		for _, outcome := range s.Shards.Insert(ctx, shard.InsertRequest{Table: table, Shard: node.Shard, Blocks: column.MapSlice(ranges, rules.MakeOffsetBlock)}) {
+			if refused, isRefused := errors.AsType[*stream.RefusalError](outcome.Err); outcome.Err != nil && (!isRefused || !refused.Refusal.IsFinal()) {
+				return outcome.Err
+			}
+		}
+		t.reportStep()
+	}
+	return s.verifyShard(ctx, table, list)
+}
+
+func (s *Service) loadPart(ctx context.Context, t *transfer, stored storedPart, request replica.ImportRequest) error {
+	key := stored.getKey(t.backup)
+	request.SourceUUID, request.ReportProgress = t.SourceUUID, t.reportStep
+	request.Expected = part.Summary{PartitionID: stored.PartitionID, RowCount: stored.RowCount, AttemptIDSum: stored.AttemptIDSum, Checksum: stored.Checksum}
+	request.Download = func(ctx context.Context, output io.Writer) error {
+		defer t.TransferredFileCount.Add(1)
+		return t.backup.store.Read(ctx, key, progressWriter{output, t})
+	}
+	err := s.Host.ImportPart(ctx, request)
+	if corruption, isCorrupt := errors.AsType[*part.CorruptionError](err); isCorrupt {
+		return errcode.New(errcode.BackupDamaged, "object %s of backup destination %s is damaged: %w", key, t.Destination, corruption.Cause)
+	}
+	if err == nil {
+		t.reportStep()
+		t.FileCount.Add(1)
+		t.SizeBytes.Add(stored.SizeBytes)
+	}
+	return err
+}
+
+// verifyShard fails unless the shard has exactly the inserts and the offsets of list. A forced restore or DDL can have changed it.
+func (s *Service) verifyShard(ctx context.Context, table *schema.Table, list *shardList) error {
+	export, err := s.Host.OpenExport(ctx, table.UUID, table.Version)
+	if err != nil {
+		return err
+	}
+	defer export.Release()
+	var expected, actual [2]uint64 // The row count and the sum of the attempt IDs.
+	for _, stored := range list.Parts {
+		expected[0], expected[1] = expected[0]+stored.RowCount, expected[1]+stored.AttemptIDSum
+	}
+	for _, partition := range export.Partitions {
+		for _, file := range partition.Files {
+			actual[0], actual[1] = actual[0]+file.RowCount(), actual[1]+file.GetAttemptIDSum()
+		}
+	}
+	if actual != expected || !slices.Equal(export.Offsets, list.Offsets) {
+		return errcode.New(errcode.CannotRestoreTable, "a forced restore or a statement has changed the staging table, which has %d rows and %d ranges of offsets, "+
+			"expected %d and %d; repeat the statement", actual[0], len(export.Offsets), expected[0], len(list.Offsets))
+	}
+	return nil
+}

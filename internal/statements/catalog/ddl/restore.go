@@ -1,0 +1,212 @@
+package ddl
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/google/uuid"
+
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/stream"
+	"lodestone.example/lodestone.git/internal/sql"
+)
+
+// A RESTORE fills each stored table under a staging name, without its views and its TTL. One entry then gives all objects their names.
+
+// SetBackupDestination is a statement that adds an element to Table.BackupDestinations, or removes one.
+type SetBackupDestination struct {
+	sql.Options
+	TableUUIDs  []string
+	Destination string
+	IsRemoval   bool
+}
+
+// StageRestore is a statement that creates an empty table with the definition of Source, a stored table of a backup.
+type StageRestore struct {
+	sql.Options
+	Name   sql.TableName
+	Source *Table
+}
+
+// PlaceStreams is a statement that applies operations to the streams of a staging table.
+type PlaceStreams struct {
+	sql.Options
+	Name       sql.TableName
+	Operations []stream.Operation
+}
+
+// PublishRestore is the statement that ends a RESTORE. It creates those of Databases that do not exist.
+type PublishRestore struct {
+	sql.Options
+	Databases []*Database
+	Objects   []RestoredObject
+}
+
+// RestoredObject is a table, a view or a dictionary of a backup.
+type RestoredObject struct {
+	Source      *Table
+	Name        sql.TableName
+	StagingName sql.TableName // Of a stored table.
+}
+
+func (p *planner) setBackupDestination(statement *SetBackupDestination) error {
+	for _, tableUUID := range statement.TableUUIDs {
+		table := p.state.FindTableByUUID(tableUUID)
+		if table == nil {
+			return errcode.New(errcode.UnknownTable, "the table with the UUID %s has been dropped", tableUUID)
+		}
+		index := slices.Index(table.BackupDestinations, statement.Destination)
+		switch table = table.clone(); {
+		case index < 0 && !statement.IsRemoval:
+			table.BackupDestinations = append(slices.Clip(table.BackupDestinations), statement.Destination)
+			p.describeEffect("(%s records its deletes in the backup destination %s)", GetName(table.Definition), statement.Destination)
+		case index >= 0 && statement.IsRemoval:
+			table.BackupDestinations = slices.Delete(slices.Clone(table.BackupDestinations), index, index+1)
+			p.describeEffect("ALTER TABLE %s %s '%s'", GetName(table.Definition), sql.ForgetBackupDestination, statement.Destination)
+		default:
+			continue
+		}
+		p.change.Tables = append(p.change.Tables, table)
+	}
+	return nil
+}
+
+func (p *planner) stageRestore(statement *StageRestore) error {
+	source := statement.Source.Definition
+	if _, err := p.checkNewName(statement.Name, false); err != nil {
+		return err
+	}
+	if source.ShardCount > p.ShardCount {
+		return errcode.New(errcode.CannotRestoreTable, "table %s of the backup has %d shards, and this cluster only %d; its tokens and offsets belong to those shards",
+			GetName(source), source.ShardCount, p.ShardCount)
+	}
+	definition := *source
+	definition.UUID, definition.Database, definition.Name = p.UUID, statement.Name.Database, statement.Name.Name
+	definition.Restored = &schema.Restored{LineageUUID: source.GetLineageUUID(), Version: source.Version}
+	definition.Deletes, definition.Streams, definition.LastDropVersion = schema.Deletes{}, schema.StreamCatalog{}, 0
+	definition.Rollups, definition.Seal, definition.AbandonedVersions = nil, nil, nil
+	table := &Table{Definition: &definition, IsTTLSuspended: true}
+	for shard := 1; shard <= definition.ShardCount; shard++ {
+		table.UnstartedShards = append(table.UnstartedShards, shard)
+	}
+	p.awaitTable(table)
+	p.putTable(table)
+	p.describeEffect("CREATE TABLE %s UUID '%s' (to restore %s)", statement.Name, p.UUID, GetName(source))
+	return cmp.Or(p.FormatVersion.Get().Require(clusterformat.Version4, "RESTORE"), validateTable(&definition, source))
+}
+
+func (p *planner) placeStreams(statement *PlaceStreams) error {
+	staged, err := p.state.Resolve(statement.Name)
+	if err != nil {
+		return err
+	}
+	p.change.Streams = p.editTable(staged.UUID).newStreamChange(statement.Operations)
+	p.describeEffect("(the streams of %s have the shards of the backup)", statement.Name)
+	return nil
+}
+
+// restoredObjects holds the new records of a PublishRestore.
+type restoredObjects struct {
+	// bySourceUUID has the new records, and sources those of the backup.
+	bySourceUUID, sources map[string]*Table
+	newNames              map[sql.TableName]sql.TableName
+}
+
+func (r restoredObjects) rename(name sql.TableName) sql.TableName {
+	return cmp.Or(r.newNames[name], name)
+}
+
+func (p *planner) publishRestore(statement *PublishRestore) error {
+	withDatabases := *p.state
+	withDatabases.databases, p.state = maps.Clone(p.state.databases), &withDatabases
+	for _, database := range statement.Databases {
+		if p.state.FindDatabase(database.Name) == nil {
+			if err := validateName("database", database.Name); err != nil {
+				return err
+			}
+			p.state.databases[database.Name], p.change.Databases = database, append(p.change.Databases, database)
+			p.describeEffect("CREATE DATABASE %s", sql.QuoteName(database.Name))
+		}
+	}
+	restored := restoredObjects{bySourceUUID: map[string]*Table{}, sources: map[string]*Table{}, newNames: map[sql.TableName]sql.TableName{}}
+	for _, object := range statement.Objects {
+		table, err := p.putRestoredObject(object)
+		if err != nil {
+			return err
+		}
+		source := object.Source.Definition
+		restored.bySourceUUID[source.UUID], restored.sources[source.UUID], restored.newNames[GetName(source)] = table, object.Source, object.Name
+	}
+	for _, object := range statement.Objects {
+		if err := p.linkRestoredObject(object.Source, restored); err != nil {
+			return err
+		}
+	}
+	isTaken := map[sql.TableName]bool{}
+	for _, object := range statement.Objects {
+		table := restored.bySourceUUID[object.Source.Definition.UUID]
+		name := GetName(table.Definition)
+		if isTaken[name] || p.state.FindTable(name) != nil {
+			return errcode.New(errcode.CannotRestoreTable, "%s exists, and RESTORE only creates tables; drop it, or restore AS another name", name)
+		}
+		isTaken[name] = true
+		p.awaitDrops(name)
+		p.describeEffect("RESTORE TABLE %s", name)
+		if err := p.checkTableName(name); err != nil {
+			return err
+		}
+		if table.IsStored() {
+			if err := p.bindDistributedTables(table.Definition); err != nil {
+				return err
+			}
+		}
+	}
+	return p.FormatVersion.Get().Require(clusterformat.Version4, "RESTORE")
+}
+
+// putRestoredObject adds the record of object to the change. It still refers to the other objects of the backup.
+func (p *planner) putRestoredObject(object RestoredObject) (table *Table, _ error) {
+	source := object.Source
+	if source.IsStored() {
+		staged, err := p.state.Resolve(object.StagingName)
+		if err != nil {
+			return nil, err
+		}
+		table = p.editTable(staged.UUID)
+		p.addOperation(table, manifest.IndexParts, "")
+		p.effects = p.effects[:len(p.effects)-1]
+		p.putTable(table)
+		// The retry of an insert without a token can have had other columns, and so another shard.
+		table.Definition.FenceVersion = table.Definition.Version
+		table.IsTTLSuspended, table.KafkaTopics, table.BackupDestinations = source.IsTTLSuspended, source.KafkaTopics, source.BackupDestinations
+	} else {
+		table = source.clone()
+		table.Definition.UUID = uuid.NewSHA1(uuid.Nil, []byte(p.UUID+source.Definition.UUID)).String()
+		table.IsStopped = table.Definition.Engine == schema.KafkaEngine
+		p.change.Tables = append(p.change.Tables, table)
+	}
+	table.Definition.Database, table.Definition.Name = object.Name.Database, object.Name.Name
+	if source.Definition.Settings[kafkaPasswordSetting] != "" {
+		return nil, errcode.New(errcode.CannotRestoreTable, "no backup has the password of the Kafka table %s; leave out that table and its views with "+
+			"EXCEPT TABLES, and create them again: their targets have the offsets", GetName(source.Definition))
+	}
+	return table, nil
+}
+
+// linkRestoredObject makes the new record of source refer to the other new records.
+func (p *planner) linkRestoredObject(source *Table, restored restoredObjects) error {
+	table := restored.bySourceUUID[source.Definition.UUID]
+	switch {
+	case table.Target != nil:
+		return renameDistributedTarget(table, restored.rename(*table.Target))
+	case table.Definition.NamedQuery != nil:
+		return renameQuerySources(table.Definition, restored.rename)
+	case table.Definition.View != nil:
+		return p.linkRestoredView(source.Definition, restored)
+	}
+	return nil
+}
