@@ -88,7 +88,7 @@ func (p *planner) stageRestore(statement *StageRestore) error {
 	definition.UUID, definition.Database, definition.Name = p.UUID, statement.Name.Database, statement.Name.Name
 	definition.Restored = &schema.Restored{LineageUUID: source.GetLineageUUID(), Version: source.Version}
 	definition.Deletes, definition.Streams, definition.LastDropVersion = schema.Deletes{}, schema.StreamCatalog{}, 0
-	definition.Rollups, definition.Seal, definition.AbandonedVersions = nil, nil, nil
+	definition.Rollups, definition.Seal, definition.AbandonedVersions, definition.DetachVersions = nil, nil, nil, nil
 	table := &Table{Definition: &definition, IsTTLSuspended: true}
 	for shard := 1; shard <= definition.ShardCount; shard++ {
 		table.UnstartedShards = append(table.UnstartedShards, shard)
