@@ -505,7 +505,7 @@ var mutations = []mutation{
 		"protocol/replication/indexing.go", "if len(void.Survivors) == 0 {", "if true {",
 	}}},
 	{"void-resets-shared-index", "void-splits-indexed-file", loggedTwice, []edit{{
-		"protocol/manifest/manifest.go", " || known.Index < m.VoidedAt", "",
+		"protocol/manifest/manifest.go", "max(m.VoidedAt, m.IndexedAt)", "m.IndexedAt",
 	}}},
 	{"rebuild-has-own-position", "journal-returns-after-from-parts", notInSync, []edit{{
 		"protocol/inventory/rebuild.go", "state.Head.Position.Index = files[0].Max + 1", "state.Head.Position = files[0].Position()",
