@@ -28,7 +28,9 @@ const (
 	// 37 attempts from each request instead of 250, and delays it by at most an eighth.
 	minRetryInterval = 20 * time.Millisecond
 	retryAgeDivisor  = 8
-	discoveryTimeout = time.Second
+	// retryIntervalPerShard raises that minimum above 40 shards, where few waiting requests share a node and so a discovery.
+	retryIntervalPerShard = 500 * time.Microsecond
+	discoveryTimeout      = time.Second
 	// A delegate has discoveryHedgeDelay for a discovery, and probeHedgeDelay for AskReplicas, whose callers wait for 500 ms.
 	discoveryHedgeDelay = 500 * time.Millisecond
 	probeHedgeDelay     = 250 * time.Millisecond
@@ -51,14 +53,15 @@ type Client struct {
 	local     atomic.Pointer[localReplica]
 	findTable atomic.Pointer[func(tableUUID string) *schema.Table]
 
-	leaders          sync.Map // manifest.GroupID to node name.
-	relays           sync.Map // The name of a replica that does not answer directly, to that of another that reaches it.
-	routeChecks      sync.Map // The names of the replicas whose relay is being checked.
-	discoveries      singleflight.Group
-	replicaQueries   singleflight.Group
-	delegations      singleflight.Group
-	backlogPolls     singleflight.Group
-	pendingTransfers sync.Map // Node name to *pendingTransfers.
+	leaders           sync.Map // manifest.GroupID to node name.
+	relays            sync.Map // The name of a replica that does not answer directly, to that of another that reaches it.
+	routeChecks       sync.Map // The names of the replicas whose relay is being checked.
+	leaderlessAnswers sync.Map // The delegateRequest of a recent round that found no leader, to its []replicaAnswer.
+	discoveries       singleflight.Group
+	replicaQueries    singleflight.Group
+	delegations       singleflight.Group
+	backlogPolls      singleflight.Group
+	pendingTransfers  sync.Map // Node name to *pendingTransfers.
 }
 
 // NewClient returns a client for the groups of nodes.
@@ -120,19 +123,20 @@ func (c *Client) call(ctx context.Context, group manifest.GroupID, request repli
 		if reply.Outcome == replication.Done {
 			return reply, nil
 		}
-		if !waitToRetry(ctx, reply, startTime, window) {
+		if !c.waitToRetry(ctx, reply, startTime, window) {
 			return reply, c.getError(group, reply)
 		}
 	}
 }
 
 // waitToRetry reports whether a request that failed with reply should be tried again, after a pause.
-func waitToRetry(ctx context.Context, reply replication.Reply, startTime time.Time, window time.Duration) bool {
+func (c *Client) waitToRetry(ctx context.Context, reply replication.Reply, startTime time.Time, window time.Duration) bool {
 	age := time.Since(startTime)
 	if reply.Outcome == replication.Outdated {
 		return ctx.Err() == nil && age < window
 	}
-	return reply.IsTransient && age < window && wait.Sleep(ctx, max(minRetryInterval, min(age/retryAgeDivisor, window-age)))
+	minInterval := max(minRetryInterval, time.Duration(c.topology.GetShardCount())*retryIntervalPerShard)
+	return reply.IsTransient && age < window && wait.Sleep(ctx, max(minInterval, min(age/retryAgeDivisor, window-age)))
 }
 
 func (c *Client) getError(group manifest.GroupID, reply replication.Reply) error {

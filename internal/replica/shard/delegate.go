@@ -17,6 +17,8 @@ const (
 	maxDirectShardCount = 48
 	// delegateTimeout ends a call that its rounds no longer wait for. That closes its connection.
 	delegateTimeout = 3 * time.Second
+	// leaderlessLifetime bounds the rounds within a shard during an outage, in which every waiting insert of the cluster asks again.
+	leaderlessLifetime = 200 * time.Millisecond
 )
 
 // delegateMethod answers with a []replicaAnswer. It is a stream, so that the insert that follows can use its connection.
@@ -92,15 +94,31 @@ func (c *Client) callDelegate(nodeName string, request *delegateRequest) (answer
 	return answers
 }
 
-// handleDelegation sends the answers up to that of a leader. It gives the third replica discoveryGrace.
+// handleDelegation asks no other replica if its own leads, or if that knows no leader and none did within leaderlessLifetime.
 func (c *Client) handleDelegation(ctx context.Context, request *delegateRequest, stream *peer.Stream) error {
 	local := c.local.Load()
-	if reply, err := local.submit(ctx, &SubmitRequest{Table: request.Table}); err == nil && reply.Epoch != 0 {
-		return stream.Send([]replicaAnswer{{local.node.Name, reply}})
+	own, err := local.submit(ctx, &SubmitRequest{Table: request.Table})
+	if err != nil {
+		return err
 	}
-	var answers []replicaAnswer
+	if own.Epoch != 0 {
+		return stream.Send([]replicaAnswer{{local.node.Name, own}})
+	}
+	if answers, isCached := c.leaderlessAnswers.Load(*request); isCached && own.Leader == "" {
+		return stream.Send(answers)
+	}
+	answers := collectAnswers(c.askReplicasDirectly(manifest.GroupID{Table: request.Table, Shard: local.node.Shard}, request.Excluded))
+	if !slices.ContainsFunc(answers, func(answer replicaAnswer) bool { return answer.isFromLeader() || answer.Reply.Leader != "" }) {
+		if _, wasCached := c.leaderlessAnswers.LoadOrStore(*request, answers); !wasCached {
+			time.AfterFunc(leaderlessLifetime, func() { c.leaderlessAnswers.Delete(*request) })
+		}
+	}
+	return stream.Send(answers)
+}
+
+// collectAnswers returns the replies up to that of a leader. It gives the third replica discoveryGrace.
+func collectAnswers(channel <-chan replicaAnswer) (answers []replicaAnswer) {
 	var grace <-chan time.Time
-	channel := c.askReplicasDirectly(manifest.GroupID{Table: request.Table, Shard: local.node.Shard}, request.Excluded)
 	for isOpen := true; isOpen && !slices.ContainsFunc(answers, replicaAnswer.isFromLeader); {
 		var answer replicaAnswer
 		select {
@@ -114,5 +132,5 @@ func (c *Client) handleDelegation(ctx context.Context, request *delegateRequest,
 			}
 		}
 	}
-	return stream.Send(answers)
+	return answers
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -115,5 +116,29 @@ func TestRetriesSlowDownInAnOutage(t *testing.T) {
 	_, err := NewClient(network.Topology, network.Clients["s1r1"]).call(t.Context(), manifest.GroupID{Table: "table", Shard: 1}, replication.Request{}, window)
 	if actual := callCount.Load(); err == nil || actual > maxCallCount {
 		t.Errorf("%d calls ended with %v, expected an error after at most %d", actual, err, maxCallCount)
+	}
+}
+
+func TestDelegateReportsNewLeaderAtOnce(t *testing.T) {
+	network := peertest.Start(t, maxDirectShardCount+1)
+	group := manifest.GroupID{Table: "table", Shard: 1}
+	nodes := network.Topology.GetReplicas(group.Shard)
+	var leader atomic.Value
+	for _, node := range nodes {
+		serveReplica(network, node, network.Clients[node.Name], func(ctx context.Context, request *SubmitRequest) (*replication.Reply, error) {
+			return replyWithLeader(node, leader.Load().(string))(ctx, request)
+		})
+	}
+	caller := NewClient(network.Topology, network.Clients["s9r1"])
+	for _, node := range nodes {
+		leader.Store("")
+		caller.askDelegate(group, "", time.Minute) // The delegate keeps these answers.
+		leader.Store(node.Name)
+		// A call that the previous round did not wait for can add one old answer, but never two.
+		if answers := caller.askDelegate(group, "", time.Minute); !slices.ContainsFunc(answers, func(answer replicaAnswer) bool {
+			return answer.isFromLeader() || answer.Reply.Leader == node.Name
+		}) {
+			t.Errorf("none of %d answers names the new leader %s", len(answers), node.Name)
+		}
 	}
 }

@@ -129,7 +129,7 @@ func (c *Client) GetLeader(ctx context.Context, group manifest.GroupID) (string,
 		if leader != "" {
 			return leader, nil
 		}
-		if !waitToRetry(ctx, refusal, startTime, writeRetryWindow) {
+		if !c.waitToRetry(ctx, refusal, startTime, writeRetryWindow) {
 			return "", c.getError(group, refusal)
 		}
 	}

@@ -156,7 +156,7 @@ func (i *insertRun) run(ctx context.Context) error {
 		if firstFailureTime.IsZero() {
 			firstFailureTime = time.Now()
 		}
-		if err == nil && waitToRetry(ctx, reply, firstFailureTime, writeRetryWindow) {
+		if err == nil && i.waitToRetry(ctx, reply, firstFailureTime, writeRetryWindow) {
 			continue
 		}
 		if err != nil && !i.decisions.IsUnknown() {
