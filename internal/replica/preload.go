@@ -17,13 +17,10 @@ const (
 	minPreloadedPartCount = 1000
 	// Above maxPreloadedUnmergedCount, most new parts are merged before a query needs them.
 	maxPreloadedUnmergedCount = 1000
-	// maxPreloadSchedulingDelay postpones the preload while the process waits for CPU time, as when all nodes of a machine
-	// start at once. The scheduler ranks only the work of one process.
-	maxPreloadSchedulingDelay = 20 * time.Millisecond
 )
 
 // runPreload keeps the footers of large tables in the cache. Otherwise the first query after a start reads
-// those of all parts, to prune partitions, which takes seconds on every core.
+// those of all parts, to prune partitions, which takes seconds on every core. It pauses while the process is short of CPU time.
 func (h *Host) runPreload(ctx context.Context) {
 	for wait.Sleep(ctx, preloadInterval) {
 		for _, g := range *h.groups.Load() {
@@ -32,10 +29,6 @@ func (h *Host) runPreload(ctx context.Context) {
 			}
 		}
 	}
-}
-
-func (h *Host) isShortOfCPU() bool {
-	return time.Duration(h.schedulingDelay.Load()) > maxPreloadSchedulingDelay
 }
 
 func (g *group) preloadFooters(ctx context.Context) {

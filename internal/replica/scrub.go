@@ -24,6 +24,8 @@ const (
 	maxScrubPause    = time.Hour
 	// minScrubFileBytes is what a small file costs against the scrub's rate.
 	minScrubFileBytes = 64 << 10
+	// starvedScrubFilePause follows each file while the process waits for CPU time. The rate alone allows 128 small files a second.
+	starvedScrubFilePause = 250 * time.Millisecond
 )
 
 // CheckResult is the outcome of the verification of one part.
@@ -126,6 +128,9 @@ func (h *Host) runScrub(ctx context.Context) {
 		for _, g := range *h.groups.Load() {
 			err := g.verifyFiles(ctx, "", throttle, func(inventory.File, error) {
 				_ = diskbudget.WaitForBytes(ctx, h.budget.ScrubLimiter, minScrubFileBytes) // The next file sees that ctx has ended.
+				if h.isShortOfCPU() {
+					wait.Sleep(ctx, starvedScrubFilePause)
+				}
 			})
 			if err != nil && g.tasks.ctx.Err() == nil {
 				g.logger.Warn("the scrub could not read a part", "error", err)

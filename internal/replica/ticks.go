@@ -39,6 +39,13 @@ func (h *Host) runTicks(ctx context.Context) {
 	}
 }
 
+// isShortOfCPU reports whether the process waits for CPU time, as when all nodes of a machine start at once. The scheduler
+// ranks only the work of one process, so background work that can wait checks this.
+func (h *Host) isShortOfCPU() bool {
+	const maxSchedulingDelay = 10 * time.Millisecond
+	return time.Duration(h.schedulingDelay.Load()) > maxSchedulingDelay
+}
+
 // schedulingMeter measures how long the operating system keeps this process from running.
 type schedulingMeter struct {
 	cpuTime time.Duration // At the last wakeup.
