@@ -22,7 +22,7 @@ type batchSplitter struct {
 func newBatchSplitter(source *Batch, options ReaderOptions) batchSplitter {
 	rowCount, replacementBytes := source.Block.RowCount, 0
 	s := batchSplitter{source: source, options: options, replacementRows: map[int]int{}, batchRowCount: rowCount}
-	targets := fieldIndex{fields: slices.Concat(options.Fields, options.DroppedFields)}
+	targets := options.newFieldIndex(slices.Concat(options.Fields, options.DroppedFields))
 	for position, field := range source.Fields {
 		index, _ := targets.find([]byte(field.Name), position)
 		target := targets.fields[index].Type

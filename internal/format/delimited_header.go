@@ -191,11 +191,12 @@ func (d *delimitedDecoder) checkFirstRow(window []byte) (err error) {
 // countColumnNames returns the count of distinct columns that candidate names, and the count of its exact names among them.
 func (d *delimitedDecoder) countColumnNames(candidate line) (matchCount, exactCount int) {
 	if d.names.fields == nil {
-		d.names.fields = slices.Concat(d.builder.options.Fields, d.listWholeTuples())
+		d.names = d.builder.options.newFieldIndex(slices.Concat(d.builder.options.Fields, d.listWholeTuples()))
 	}
 	isMatched := make([]bool, len(d.names.fields))
 	for position, name := range candidate.cells {
 		if index, isExact := d.names.find([]byte(name), position); index != unknownField && !isMatched[index] {
+			isExact = isExact || d.names.otherNames[name] != ""
 			isMatched[index], matchCount, exactCount = true, matchCount+1, exactCount+int(column.ToByte(isExact))
 		}
 	}
@@ -203,7 +204,7 @@ func (d *delimitedDecoder) countColumnNames(candidate line) (matchCount, exactCo
 }
 
 func (d *delimitedDecoder) hasAllColumnNames(candidate line) bool {
-	if !slices.Contains(candidate.cells, d.columns[0].field.Name) { // The usual case needs no index of names.
+	if !slices.Contains(candidate.cells, d.columns[0].field.Name) && d.builder.options.OtherNames == nil { // The usual case needs no index of names.
 		return false
 	}
 	_, exactCount := d.countColumnNames(candidate)

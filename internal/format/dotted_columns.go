@@ -14,7 +14,7 @@ type targetIndex struct {
 }
 
 func (o *ReaderOptions) newTargetIndex() *targetIndex {
-	return &targetIndex{current: fieldIndex{fields: o.Fields}, dropped: fieldIndex{fields: o.DroppedFields}}
+	return &targetIndex{current: o.newFieldIndex(o.Fields), dropped: fieldIndex{fields: o.DroppedFields}}
 }
 
 // findTargets returns the column with name, or else the columns with names such as name.field.
@@ -48,7 +48,7 @@ func unwrapArrays(t *column.Type) *column.Type {
 
 // checkMaps refuses a map "a" if the insert has columns such as "a.b" instead of "a". Skipping it would give them defaults.
 func (o *ReaderOptions) checkMaps(fields []column.Field) error {
-	x := targetIndex{current: fieldIndex{fields: o.Fields}}
+	x := targetIndex{current: o.newFieldIndex(o.Fields)}
 	for index, field := range fields {
 		if unwrapArrays(field.Type).Kind != column.KindMap {
 			continue

@@ -17,8 +17,13 @@ const unknownField = -1
 // name their columns exactly and in order.
 type fieldIndex struct {
 	fields       []column.Field
+	otherNames   map[string]string // See ReaderOptions.OtherNames.
 	byName       map[string]int
 	byFoldedName map[string]int
+}
+
+func (o *ReaderOptions) newFieldIndex(fields []column.Field) fieldIndex {
+	return fieldIndex{fields: fields, otherNames: o.OtherNames}
 }
 
 var separatorReplacer = strings.NewReplacer(" ", "_", "-", "_", "\u00a0", "_")
@@ -47,17 +52,38 @@ func (x *fieldIndex) find(name []byte, expectedIndex int) (index int, isExact bo
 	if index, ok := x.byName[string(name)]; ok {
 		return index, true
 	}
+	if index, ok := x.byName[x.otherNames[string(name)]]; ok && x.otherNames != nil {
+		return index, false
+	}
 	if index, ok := x.byFoldedName[foldName(string(name))]; ok {
 		return index, false
 	}
-	return unknownField, false
+	return x.findByOtherName(string(name)), false
+}
+
+// findByOtherName is the inexact search for otherNames, which can also precede the name of a tuple field.
+func (x *fieldIndex) findByOtherName(name string) int {
+	foundName := ""
+	for otherName, fieldName := range x.otherNames {
+		suffix, hasPrefix := strings.CutPrefix(foldName(name), foldName(otherName))
+		if candidate := foldName(fieldName) + suffix; hasPrefix && (suffix == "" || suffix[0] == '.') {
+			if foundName != "" && foundName != candidate {
+				return unknownField
+			}
+			foundName = candidate
+		}
+	}
+	if index, ok := x.byFoldedName[foundName]; ok && foundName != "" {
+		return index
+	}
+	return unknownField
 }
 
 var errNoKnownColumn = errors.New("no column name of the input is a column of the insert")
 
 // resolveHeader returns the index of the field for each name of a header, or unknownField for one to skip.
 func (o *ReaderOptions) resolveHeader(names []string) ([]int, error) {
-	x, skipsUnknown := &fieldIndex{fields: o.Fields}, o.SkipUnknownFields
+	x, skipsUnknown := new(o.newFieldIndex(o.Fields)), o.SkipUnknownFields
 	if len(names) > nativeblock.MaxColumnCount {
 		return nil, fmt.Errorf("the header has more than %d columns", nativeblock.MaxColumnCount)
 	}
@@ -95,7 +121,7 @@ func (o *ReaderOptions) resolveHeader(names []string) ([]int, error) {
 		return indexes, nil
 	}
 	o.noteSkippedField()
-	var omitted fieldIndex
+	omitted := o.newFieldIndex(nil)
 	for index, position := range positions {
 		if position == 0 {
 			omitted.fields = appendTupleFields(omitted.fields, o.Fields[index:index+1])

@@ -57,6 +57,8 @@ type ReaderOptions struct {
 	DefersTextRangeCheck func(column.Field) bool
 	// RecordColumnNames, if not nil, is called if the input names its columns.
 	RecordColumnNames func()
+	// OtherNames maps further names that the input can use to the names of Fields. A name of Fields takes precedence.
+	OtherNames map[string]string
 	// DroppedFields are former columns. Where SkipUnknownFields would skip one by its name, a batch has its values, which
 	// identify the insert. A value that its type cannot hold is skipped.
 	DroppedFields []column.Field

@@ -27,7 +27,7 @@ type headerMatch struct {
 }
 
 func (o *ReaderOptions) matchHeader(names []string, wholeTuples []column.Field) (match headerMatch) {
-	known, other := fieldIndex{fields: o.Fields}, fieldIndex{fields: slices.Concat(o.DroppedFields, wholeTuples)}
+	known, other := o.newFieldIndex(o.Fields), o.newFieldIndex(slices.Concat(o.DroppedFields, wholeTuples))
 	isNamed := make([]bool, len(o.Fields))
 	for position, name := range names {
 		if index, _ := known.find([]byte(name), position); index != unknownField {

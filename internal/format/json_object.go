@@ -179,7 +179,7 @@ func (d *jsonDecoder) skipUnknownKey(key []byte) error {
 		return fmt.Errorf("unknown column %s", textvalue.QuoteExcerpt(key))
 	}
 	if d.tupleFields == nil {
-		d.tupleFields = &fieldIndex{fields: appendTupleFields(nil, d.names.fields)}
+		d.tupleFields = new(d.builder.options.newFieldIndex(appendTupleFields(nil, d.names.fields)))
 	}
 	if err := d.tupleFields.checkSkippedName(key); err != nil {
 		return err

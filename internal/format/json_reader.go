@@ -83,7 +83,7 @@ func defineJSONReader(rowKind jsonRowKind, header headerKind, isDocument bool) f
 		reader := newRowReader("JSON", true, source, options)
 		reader.decoder = &jsonDecoder{
 			jsonParserFactory: jsonParserFactory{builder: &reader.builder},
-			rowKind:           rowKind, header: header, isDocument: isDocument, names: fieldIndex{fields: options.Fields},
+			rowKind:           rowKind, header: header, isDocument: isDocument, names: options.newFieldIndex(options.Fields),
 			droppedNames: fieldIndex{fields: options.DroppedFields},
 		}
 		return reader

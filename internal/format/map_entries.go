@@ -10,7 +10,7 @@ import (
 
 // matchMapEntries keeps the conversion of a Parquet batch, which is by position for a map, from exchanging keys and values.
 func matchMapEntries(batch *Batch, options ReaderOptions) error {
-	targets := fieldIndex{fields: slices.Concat(options.Fields, options.DroppedFields)}
+	targets := options.newFieldIndex(slices.Concat(options.Fields, options.DroppedFields))
 	for position, field := range batch.Fields {
 		index, _ := targets.find([]byte(field.Name), position)
 		named, ok := nameMapEntries(field.Type, targets.fields[index].Type)

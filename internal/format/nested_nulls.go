@@ -8,7 +8,7 @@ import (
 
 // replaceNestedNulls gives the default of its type to each NULL field or element of a Parquet batch whose target is not nullable.
 func replaceNestedNulls(batch *Batch, options ReaderOptions) {
-	targets := fieldIndex{fields: slices.Concat(options.Fields, options.DroppedFields)}
+	targets := options.newFieldIndex(slices.Concat(options.Fields, options.DroppedFields))
 	for position, field := range batch.Fields {
 		if !options.RejectNulls && len(field.Type.Elements) > 0 {
 			index, _ := targets.find([]byte(field.Name), position)

@@ -46,10 +46,16 @@ var conditionMethod = peer.NewMethod[conditionRequest, []byte]("replica.conditio
 // conditionCache holds the compiled conditions of a group, by the version of their deletes.
 type conditionCache struct {
 	files    conditionstore.Store
-	compiled sync.Map // conditionKey to part.RowCondition.
+	compiled sync.Map // conditionKey to compiledCondition.
 	// erased has the conditionKey of each condition that no replica of the shard had. Without it, each old file would ask them for each one.
 	erased sync.Map
 	loads  singleflight.Group
+}
+
+// compiledCondition takes rows with the column types of one fenceVersion.
+type compiledCondition struct {
+	part.RowCondition
+	fenceVersion uint64
 }
 
 type conditionKey struct {
@@ -142,11 +148,11 @@ func (g *group) loadCondition(ctx context.Context, table *schema.Table, d schema
 	if _, isErased := g.conditions.erased.Load(key); isErased || slices.ContainsFunc(d.ColumnIDs, func(id schema.ColumnID) bool { return table.FindColumnByID(id) == nil }) {
 		return nil, deletion.ErrConditionErased
 	}
-	if cached, isCached := g.conditions.compiled.Load(key); isCached {
-		return cached.(part.RowCondition), nil
+	if cached, isCached := g.conditions.compiled.Load(key); isCached && cached.(compiledCondition).fenceVersion == table.FenceVersion {
+		return cached.(compiledCondition).RowCondition, nil
 	}
 	select {
-	case result := <-g.conditions.loads.DoChan(fmt.Sprint(key), func() (condition any, err error) {
+	case result := <-g.conditions.loads.DoChan(fmt.Sprint(key, table.FenceVersion), func() (condition any, err error) {
 		err = g.tasks.run(context.WithoutCancel(ctx), func(ctx context.Context) (err error) {
 			var content []byte
 			if d.Expiry == nil {
@@ -158,7 +164,7 @@ func (g *group) loadCondition(ctx context.Context, table *schema.Table, d schema
 			return err
 		})
 		if err == nil {
-			g.conditions.compiled.Store(key, condition)
+			g.conditions.compiled.Store(key, compiledCondition{condition.(part.RowCondition), table.FenceVersion})
 		} else if errors.Is(err, deletion.ErrConditionErased) {
 			g.conditions.erased.Store(key, nil)
 		}

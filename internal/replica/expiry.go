@@ -45,7 +45,7 @@ func (c *expiryChecker) listExpiredFiles(
 			mayBeExpired, isExpired := analyzeExpiry(layout, nowSeconds, file.GetRanges)
 			// A part without rows still makes the retries of its inserts duplicates, until its whole partition has expired.
 			if rowCount, err := snapshot.Deletes.CountStoredRows(file); err == nil && rowCount == 0 {
-				_, isExpired = analyzeExpiry(layout, nowSeconds, partition.GetKeyBounds)
+				_, isExpired = analyzeExpiry(layout, nowSeconds, func(id schema.ColumnID, _ *column.Type) (part.Ranges, error) { return partition.GetKeyBounds(id) })
 				mayBeExpired = false
 			}
 			if mayBeExpired && !isExpired {
@@ -69,21 +69,21 @@ func (c *expiryChecker) listExpiredFiles(
 }
 
 func mayHaveExpiredRows(partition *part.Partition, layout TableLayout, nowSeconds int64) bool {
-	mayBeExpired, _ := analyzeExpiry(layout, nowSeconds, func(id schema.ColumnID) (part.Ranges, error) {
+	mayBeExpired, _ := analyzeExpiry(layout, nowSeconds, func(id schema.ColumnID, t *column.Type) (part.Ranges, error) {
 		ranges, err := partition.GetKeyBounds(id)
 		if ranges.Minimum == nil { // The exact ranges cost a read of every file's footer.
-			ranges = partition.GetRanges(id)
+			ranges = partition.GetRanges(id, t)
 		}
 		return ranges, err
 	})
 	return mayBeExpired
 }
 
-func analyzeExpiry(layout TableLayout, nowSeconds int64, getRanges func(schema.ColumnID) (part.Ranges, error)) (mayBeExpired, isExpired bool) {
-	ids := layout.GetTTLColumns()
+func analyzeExpiry(layout TableLayout, nowSeconds int64, getRanges func(schema.ColumnID, *column.Type) (part.Ranges, error)) (mayBeExpired, isExpired bool) {
+	ids, types := layout.GetTTLColumns(), layout.GetTTLTypes()
 	minimums, maximums := make([]column.Vector, len(ids)), make([]column.Vector, len(ids))
 	for index, id := range ids {
-		if ranges, err := getRanges(id); err == nil && ranges.Flags[0] == part.HasValue|part.HasBounds {
+		if ranges, err := getRanges(id, types[index]); err == nil && ranges.Flags[0] == part.HasValue|part.HasBounds {
 			minimums[index], maximums[index] = ranges.Minimum, ranges.Maximum
 		}
 	}

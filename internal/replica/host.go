@@ -50,6 +50,7 @@ type TableLayout interface {
 	CanPartitionKeyVary(isOmitted []bool) bool
 	HasTTL() bool
 	GetTTLColumns() []schema.ColumnID
+	GetTTLTypes() []*column.Type
 	HasExpiredRow(rows *column.Block, nowSeconds int64) (bool, error)
 	AnalyzeExpiry(minimums, maximums []column.Vector, nowSeconds int64) (mayBeExpired, isExpired bool)
 	ComputeExpiry(rows *column.Block) (int64, error)

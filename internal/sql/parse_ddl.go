@@ -148,13 +148,19 @@ func (p *parser) parseTTL() Expression {
 	return expression
 }
 
-var alterKeywords = newKeywordSet("ADD DROP COMMENT MODIFY REMOVE MATERIALIZE")
+var alterKeywords = newKeywordSet("ADD DROP COMMENT MODIFY REMOVE MATERIALIZE RENAME RESET")
 
 var columnKeywords = newKeywordSet("DEFAULT MATERIALIZED ALIAS EPHEMERAL")
 
 func (p *parser) parseColumnDefinition() ColumnDefinition {
 	definition := ColumnDefinition{Name: p.parseColumnName()}
-	if !p.token.isIn(columnKeywords) {
+	p.parseColumnProperties(&definition, !p.token.isIn(columnKeywords))
+	return definition
+}
+
+// parseColumnProperties parses what follows the name of a column.
+func (p *parser) parseColumnProperties(definition *ColumnDefinition, hasType bool) {
+	if hasType {
 		definition.Type, definition.SimpleFunction = p.parseColumnType()
 	}
 	for {
@@ -168,7 +174,7 @@ func (p *parser) parseColumnDefinition() ColumnDefinition {
 		case p.accept("CODEC"):
 			definition.Codec = p.parseParenthesizedText()
 		default:
-			return definition
+			return
 		}
 	}
 }
@@ -229,8 +235,10 @@ func (p *parser) parseAlter() *AlterTable {
 func (p *parser) parseAlterCommand() AlterCommand {
 	command := AlterCommand{Kind: acceptAny(p, AddColumn, DropColumn, CommentColumn, ModifyTTL, RemoveTTL, ModifyComment,
 		DropPartition, DetachPartition, AttachPartition, Freeze, Unfreeze, AttachBackup, ModifyQuery, AddProjection, DropProjection, MaterializeProjection,
-		AddShards, MoveStream, SkipStream, ResumeStreams, ForgetBackupDestination)}
+		AddShards, MoveStream, SkipStream, ResumeStreams, ForgetBackupDestination, RenameColumn, ModifyColumn, ModifySetting, ResetSetting)}
 	switch command.Kind {
+	case RenameColumn, ModifyColumn, ModifySetting, ResetSetting:
+		p.parseModifyCommand(&command)
 	case ModifyQuery:
 		command.Query = p.parseSelect()
 	case AddProjection, DropProjection, MaterializeProjection:

@@ -355,12 +355,12 @@ func (p *parser) parseParenthesizedText() string {
 }
 
 // parseSettings parses name = value, ....
-func (p *parser) parseSettings() []Setting {
-	return parseList(p, func() Setting {
-		name := p.parseName("a setting name")
-		p.expect("=")
-		return Setting{Name: name, Value: p.parseSettingValue(name)}
-	})
+func (p *parser) parseSettings() []Setting { return parseList(p, p.parseSetting) }
+
+func (p *parser) parseSetting() Setting {
+	name := p.parseName("a setting name")
+	p.expect("=")
+	return Setting{Name: name, Value: p.parseSettingValue(name)}
 }
 
 func (p *parser) parseSettingValue(name string) string {

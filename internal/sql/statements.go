@@ -81,6 +81,10 @@ const (
 	AddColumn       AlterKind = "ADD COLUMN"
 	DropColumn      AlterKind = "DROP COLUMN"
 	CommentColumn   AlterKind = "COMMENT COLUMN"
+	RenameColumn    AlterKind = "RENAME COLUMN"
+	ModifyColumn    AlterKind = "MODIFY COLUMN"
+	ModifySetting   AlterKind = "MODIFY SETTING"
+	ResetSetting    AlterKind = "RESET SETTING"
 	ModifyTTL       AlterKind = "MODIFY TTL"
 	RemoveTTL       AlterKind = "REMOVE TTL"
 	ModifyComment   AlterKind = "MODIFY COMMENT"
@@ -103,9 +107,12 @@ const (
 // AlterCommand is one operation of ALTER TABLE.
 type AlterCommand struct {
 	Kind AlterKind
-	// Column is complete for AddColumn. DropColumn sets Name, and CommentColumn Name and Comment.
+	// Column is complete for AddColumn. DropColumn and RenameColumn set Name, CommentColumn also Comment, and ModifyColumn what changes.
 	Column           ColumnDefinition
-	Conditional      bool // IF EXISTS or IF NOT EXISTS.
+	NewName          string         // RenameColumn.
+	RemovedProperty  ColumnProperty // ModifyColumn.
+	Settings         []Setting      // ModifySetting, and without values ResetSetting.
+	Conditional      bool           // IF EXISTS or IF NOT EXISTS.
 	First            bool
 	After            string
 	TTL              Expression

@@ -74,9 +74,11 @@ func runTTLDropDuringAlter(s *script, r1, _, _ *node) {
 }
 
 func runInsertPlannedBeforeAlter(s *script, _, _, _ *node) {
-	oldVersion := s.catalog.committed.version
-	s.execute("ALTER TABLE t ADD COLUMN c UInt8")
-	s.startAttemptAt(oldVersion, s.createInsertInto("3"))()
+	for _, command := range []string{"ADD COLUMN c UInt8", "MODIFY COLUMN c UInt16", "MODIFY COLUMN c DEFAULT 1", "RENAME COLUMN c TO e", "MODIFY SETTING non_replicated_deduplication_window = 9"} {
+		oldVersion := s.catalog.committed.version
+		s.execute("ALTER TABLE t " + command)
+		s.startAttemptAt(oldVersion, s.createInsertInto("3"))()
+	}
 }
 
 // An empty disk counts as verified while the group is new, so it must not have acknowledged an insert.

@@ -31,7 +31,7 @@ const (
 var effects = map[string]effect{
 	"DROP PARTITION": dropsRows, "TRUNCATE": dropsRows, "DETACH PARTITION": detachesRows, "ATTACH PARTITION": attachesRows,
 	"ADD COLUMN": changesColumns, "DROP COLUMN": changesColumns, "MODIFY TTL": setsTTL, "REMOVE TTL": removesTTL, deleteStatement: deletesRows,
-	"ADD SHARDS": changesColumns,
+	"ADD SHARDS": changesColumns, "MODIFY COLUMN": changesColumns, "RENAME COLUMN": changesColumns, "MODIFY SETTING": changesColumns,
 }
 
 // statement is DDL that the catalog has committed.

@@ -79,6 +79,8 @@ const (
 	AuthenticationFailed             Code = 516
 	ClusterDoesntExist               Code = 701
 	IllegalFinal                     Code = 181
+	ReadonlySetting                  Code = 472
+	AlterOfColumnIsForbidden         Code = 524
 	NoSuchProjectionInTable          Code = 582
 	IllegalProjection                Code = 583
 	ProjectionNotUsed                Code = 584
@@ -175,6 +177,8 @@ var descriptions = map[Code]struct {
 	AuthenticationFailed:             {"AUTHENTICATION_FAILED", http.StatusForbidden},
 	ClusterDoesntExist:               {"CLUSTER_DOESNT_EXIST", http.StatusBadRequest},
 	IllegalFinal:                     {"ILLEGAL_FINAL", http.StatusBadRequest},
+	ReadonlySetting:                  {"READONLY_SETTING", http.StatusBadRequest},
+	AlterOfColumnIsForbidden:         {"ALTER_OF_COLUMN_IS_FORBIDDEN", http.StatusBadRequest},
 	NoSuchProjectionInTable:          {"NO_SUCH_PROJECTION_IN_TABLE", http.StatusBadRequest},
 	IllegalProjection:                {"ILLEGAL_PROJECTION", http.StatusBadRequest},
 	ProjectionNotUsed:                {"PROJECTION_NOT_USED", http.StatusBadRequest},

@@ -40,11 +40,16 @@ type Deduplication struct {
 	EarlierColumns [][]Column `json:"earlier_columns,omitempty"`
 	// DigestKeyID is the ComputeDigestKeyID of the catalog's key when the table was created, or 0 before cluster format version 4.
 	DigestKeyID uint32 `json:"digest_key_id,omitempty"`
+	// HasRedefinedColumns says that a column has had another name or type, with which the same input can have had other values.
+	HasRedefinedColumns bool `json:"has_redefined_columns,omitempty"`
+	// HasAddedWindow says that MODIFY SETTING gave the table its deduplication window. An insert_fallback_token then still replaces the
+	// content of its insert, as it did in an attempt from before that statement.
+	HasAddedWindow bool `json:"has_added_window,omitempty"`
 }
 
-// HasChangedColumns reports whether an ALTER has added or dropped a column that an insert can supply.
+// HasChangedColumns reports whether an ALTER has added, dropped or redefined a column that an insert can supply.
 func (d *Deduplication) HasChangedColumns() bool {
-	return d.FirstAddedColumnID != 0 || len(d.DroppedColumns) > 0
+	return d.FirstAddedColumnID != 0 || len(d.DroppedColumns) > 0 || d.HasRedefinedColumns
 }
 
 // GetEngine returns the engine whose behavior the table has, with the declared arguments.

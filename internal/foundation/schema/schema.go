@@ -45,6 +45,10 @@ type Column struct {
 	// SimpleFunction is f of SimpleAggregateFunction(f, Type). IsSummed marks a column that SummingMergeTree adds up.
 	SimpleFunction string `json:"simple_function,omitempty"`
 	IsSummed       bool   `json:"is_summed,omitempty"`
+	// EarlierTypes has the types that MODIFY COLUMN has replaced, the oldest first. It omits an enum that has only gained members.
+	EarlierTypes []EarlierType `json:"earlier_types,omitempty"`
+	// PartDefault, if not nil, replaces Type and Expression for the parts that lack the column.
+	PartDefault *PartDefault `json:"part_default,omitempty"`
 }
 
 // Table is the definition of a table at one version. It is immutable and shared by pointer.
@@ -74,6 +78,9 @@ type Table struct {
 	PrimaryKey string            `json:"primary_key,omitempty"`
 	Settings   map[string]string `json:"settings,omitempty"`
 	Comment    string            `json:"comment,omitempty"`
+
+	// FormerNames has one element for each RENAME COLUMN, in order.
+	FormerNames []FormerName `json:"former_names,omitempty"`
 
 	// Growths lists each increase of ShardCount, in order.
 	Growths []Growth `json:"growths,omitempty"`
@@ -138,6 +145,9 @@ func (t *Table) HasDroppedColumns() bool {
 	assignedCount := t.NextColumnID - 1
 	for _, skipped := range t.SkippedColumnIDs {
 		assignedCount -= skipped.End - skipped.Start
+	}
+	for _, c := range t.Columns {
+		assignedCount -= ColumnID(len(c.EarlierTypes))
 	}
 	return int(assignedCount) > len(t.Columns)
 }

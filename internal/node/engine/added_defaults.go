@@ -15,7 +15,7 @@ import (
 // reads and merges of that row. It leaves an invalid statement to the catalog, which names the cause.
 func (x *execution) checkAddedDefaults(ctx context.Context, statement *sql.AlterTable) error {
 	if !slices.ContainsFunc(statement.Commands, func(command sql.AlterCommand) bool {
-		return command.Column.Default != nil && hasIdentifier(command.Column.Default)
+		return command.Kind == sql.AddColumn && command.Column.Default != nil && hasIdentifier(command.Column.Default)
 	}) {
 		return nil
 	}

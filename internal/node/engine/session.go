@@ -98,7 +98,7 @@ func canHaveTimeValue(statement sql.Statement) bool {
 	case *sql.Optimize:
 		return node.Partition.Value != nil
 	case *sql.AlterTable:
-		kinds := []sql.AlterKind{sql.AddColumn, sql.DropColumn, sql.CommentColumn, sql.ModifyComment}
+		kinds := []sql.AlterKind{sql.AddColumn, sql.DropColumn, sql.CommentColumn, sql.ModifyComment, sql.RenameColumn, sql.ModifyColumn, sql.ModifySetting, sql.ResetSetting}
 		return slices.ContainsFunc(node.Commands, func(command sql.AlterCommand) bool { return !slices.Contains(kinds, command.Kind) })
 	}
 	return true

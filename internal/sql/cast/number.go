@@ -211,6 +211,9 @@ func planToEnum(from, to *column.Type) (plan, bool) {
 	if !from.Kind.IsInteger() && !from.Kind.IsEnum() {
 		return plan{}, false
 	}
+	if from.Kind.IsEnum() && column.CanWiden(from, to) {
+		return chain(planNumber(from, column.Int64, 0), planStorage(column.Int64, to)), true
+	}
 	members := map[int64]int64{}
 	for _, member := range to.EnumValues {
 		members[int64(member.Value)] = int64(member.Value)

@@ -25,6 +25,8 @@ type Layout struct {
 	defaults []*expr.Program
 	// partDefaults is like defaults, for the parts that lack a column. Its functions are those of the release that added it.
 	partDefaults []*expr.Program
+	// recordedDefaults holds, by column index, the layout of the inputs and the result of each schema.PartDefault.
+	recordedDefaults map[int]*Layout
 	// defaultOrder lists every column after those that its default reads.
 	defaultOrder []int
 	// zeroBytes is parallel to table.Columns, and has the size of the default value of each type.
@@ -77,7 +79,8 @@ func haveEqualExpressions(a, b *schema.Table) bool {
 	return a == b || a.TTL == b.TTL && slices.Equal(a.PartitionBy, b.PartitionBy) &&
 		a.TTLFunctionVersion == b.TTLFunctionVersion && a.PartitionFunctionVersion == b.PartitionFunctionVersion &&
 		slices.EqualFunc(a.Columns, b.Columns, func(a, b schema.Column) bool {
-			return a.ID == b.ID && a.Name == b.Name && a.Expression == b.Expression && a.FunctionVersion == b.FunctionVersion && a.Type.Equal(b.Type)
+			return a.ID == b.ID && a.Name == b.Name && a.Expression == b.Expression && a.FunctionVersion == b.FunctionVersion && a.Type.Equal(b.Type) &&
+				(a.PartDefault == nil) == (b.PartDefault == nil)
 		})
 }
 
@@ -105,6 +108,9 @@ func Compile(table *schema.Table) (*Layout, error) {
 		return nil, err
 	}
 	if err := l.compilePartDefaults(); err != nil {
+		return nil, err
+	}
+	if err := l.compileRecordedDefaults(); err != nil {
 		return nil, err
 	}
 	if err := l.compilePartitionKey(); err != nil {
@@ -269,7 +275,9 @@ func (l *Layout) listIDs(indexes []int) []schema.ColumnID {
 
 // GetDependencies implements schema.Defaults.
 func (l *Layout) GetDependencies(id schema.ColumnID) []schema.ColumnID {
-	if index := l.findColumn(id); index >= 0 && l.partDefaults[index] != nil {
+	if index := l.findColumn(id); l.recordedDefaults[index] != nil {
+		return column.MapSlice(l.table.Columns[index].PartDefault.Inputs, func(input schema.Column) schema.ColumnID { return input.ID })
+	} else if index >= 0 && l.partDefaults[index] != nil {
 		return l.listIDs(l.partDefaults[index].UsedInputs())
 	}
 	return nil
@@ -285,10 +293,5 @@ func (l *Layout) ComputeDefault(id schema.ColumnID, inputs []column.Vector, rowC
 	for position, inputID := range l.GetDependencies(id) {
 		block.Vectors[l.findColumn(inputID)] = inputs[position]
 	}
-	return l.computeColumn(l.partDefaults, index, block, nil)
-}
-
-// ComputePartDefault is ComputeDefault for the column with the given index, and a block with all columns of the table.
-func (l *Layout) ComputePartDefault(index int, block *column.Block, resources *expr.Resources) (column.Vector, error) {
-	return l.computeColumn(l.partDefaults, index, block, resources)
+	return l.ComputePartDefault(index, block, nil)
 }

@@ -40,7 +40,7 @@ func (l *Layout) getFirstFunctionVersion(id schema.ColumnID) int {
 func (l *Layout) compilePartDefaults() (err error) {
 	l.partDefaults = slices.Clone(l.defaults)
 	for index, definition := range l.table.Columns {
-		if definition.Expression == "" || definition.FunctionVersion != 0 {
+		if definition.Expression == "" || definition.FunctionVersion != 0 || definition.PartDefault != nil {
 			continue
 		}
 		options := expr.Options{FunctionVersion: l.getFirstFunctionVersion(definition.ID)}

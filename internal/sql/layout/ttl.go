@@ -137,6 +137,11 @@ func (l *Layout) HasTTL() bool { return l.ttl != nil }
 // GetTTLColumns returns the columns that the TTL reads.
 func (l *Layout) GetTTLColumns() []schema.ColumnID { return l.listIDs(l.ttl.inputs) }
 
+// GetTTLTypes returns the types of GetTTLColumns.
+func (l *Layout) GetTTLTypes() []*column.Type {
+	return column.MapSlice(l.ttl.inputs, func(input int) *column.Type { return l.fields[input].Type })
+}
+
 // ComputeExpiry returns the Unix time at which the last of rows expires, or math.MaxInt64 if one never does.
 // The vectors of rows are parallel to GetTTLColumns.
 func (l *Layout) ComputeExpiry(rows *column.Block) (int64, error) {

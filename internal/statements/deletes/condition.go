@@ -4,6 +4,7 @@ package deletes
 import (
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"sync"
 
 	"lodestone.example/lodestone.git/internal/format/nativeblock"
@@ -12,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
@@ -79,6 +81,8 @@ func Describe(d schema.Delete, content []byte) string {
 // Condition is a compiled DELETE. It implements part.RowCondition.
 type Condition struct {
 	columnIDs []schema.ColumnID
+	// types are those of the columns at the version of the delete, and tableTypes the present ones.
+	types, tableTypes []*column.Type
 	// filter can fail on a row. evaluators run it so that such a row does not match.
 	filter     *expr.Program
 	evaluators sync.Pool
@@ -89,11 +93,16 @@ func Compile(table *schema.Table, d schema.Delete, content []byte) (part.RowCond
 	if d.Expiry != nil {
 		return compileExpiry(table, d)
 	}
-	return CompileCondition(table, d.ColumnIDs, content)
+	return compileAtVersion(table, d.Version, d.ColumnIDs, content)
 }
 
 // CompileCondition is Compile for a DELETE. table must have columnIDs.
 func CompileCondition(table *schema.Table, columnIDs []schema.ColumnID, content []byte) (*Condition, error) {
+	return compileAtVersion(table, table.Version, columnIDs, content)
+}
+
+// compileAtVersion uses the column types of a table version, because a hash or an overflow depends on them.
+func compileAtVersion(table *schema.Table, version uint64, columnIDs []schema.ColumnID, content []byte) (*Condition, error) {
 	var stored storedCondition
 	if err := manifest.DecodeValue(content, &stored); err != nil {
 		return nil, err
@@ -113,15 +122,16 @@ func CompileCondition(table *schema.Table, columnIDs []schema.ColumnID, content 
 			options.Constants[values.Name] = expr.Constant{Type: fields[0].Type, Value: block.Vectors[0]}
 		}
 	}
-	fields := make([]column.Field, len(columnIDs))
+	c, fields := &Condition{columnIDs: columnIDs}, make([]column.Field, len(columnIDs))
 	for index, id := range columnIDs {
-		fields[index] = column.Field{Name: stored.ColumnNames[index], Type: table.FindColumnByID(id).Type}
+		source := table.FindColumnByID(id)
+		c.types, c.tableTypes = append(c.types, source.GetTypeAt(version)), append(c.tableTypes, source.Type)
+		fields[index] = column.Field{Name: stored.ColumnNames[index], Type: c.types[index]}
 	}
 	expression, err := sql.ParseFormattedExpression(stored.Expression)
 	if err != nil {
 		return nil, err
 	}
-	c := &Condition{columnIDs: columnIDs}
 	if c.filter, err = expr.CompileFilter(expression, fields, options); err != nil {
 		return nil, err
 	}
@@ -140,6 +150,9 @@ func (c *Condition) CanFail() bool { return c.filter.CanFail() }
 // ListColumns implements part.RowCondition.
 func (c *Condition) ListColumns() []schema.ColumnID { return c.columnIDs }
 
+// ListRangeTypes implements part.RowCondition.
+func (c *Condition) ListRangeTypes() []*column.Type { return c.types }
+
 // SelectRanges implements part.RowCondition.
 func (c *Condition) SelectRanges(ranges []part.Ranges, count int) []bool {
 	return selectRanges(c.filter, ranges, count)
@@ -152,6 +165,12 @@ func selectRanges(filter *expr.Program, ranges []part.Ranges, count int) []bool 
 
 // SelectRows implements part.RowCondition.
 func (c *Condition) SelectRows(rows *column.Block) ([]uint32, error) {
+	rows = &column.Block{RowCount: rows.RowCount, Vectors: slices.Clone(rows.Vectors)}
+	for index, t := range c.types {
+		if t != c.tableTypes[index] { // A value that needs the later type is of an insert to which the delete does not apply.
+			rows.Vectors[index], _ = cast.Narrow(rows.Vectors[index], c.tableTypes[index], t)
+		}
+	}
 	evaluator := c.evaluators.Get().(*expr.Evaluator)
 	selected, err := evaluator.SelectRows(rows, nil)
 	if err == nil {

@@ -3,6 +3,7 @@ package deletes
 import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/sql/layout"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -17,7 +18,15 @@ type expiryCondition struct {
 
 func compileExpiry(table *schema.Table, d schema.Delete) (part.RowCondition, error) {
 	earlier := *table
-	earlier.TTL, earlier.TTLFunctionVersion = d.Expiry.TTL, d.Expiry.FunctionVersion
+	earlier.TTLFunctionVersion = d.Expiry.FunctionVersion
+	earlier.TTL, _ = sql.RenameColumns(d.Expiry.TTL, func(name string) (string, bool) {
+		for _, id := range d.ColumnIDs {
+			if c := table.FindColumnByID(id); table.GetNameAt(c, d.Version) == name {
+				return c.Name, true
+			}
+		}
+		return name, false
+	})
 	compiled, err := layout.Compile(&earlier)
 	if err != nil {
 		return nil, err
@@ -27,6 +36,8 @@ func compileExpiry(table *schema.Table, d schema.Delete) (part.RowCondition, err
 }
 
 func (c *expiryCondition) ListColumns() []schema.ColumnID { return c.layout.GetTTLColumns() }
+
+func (c *expiryCondition) ListRangeTypes() []*column.Type { return c.layout.GetTTLTypes() }
 
 func (c *expiryCondition) SelectRanges(ranges []part.Ranges, count int) []bool {
 	if c.filter == nil {

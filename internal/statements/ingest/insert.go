@@ -141,7 +141,7 @@ func selectKind(table *schema.Table, options Options) identity.Kind {
 	switch {
 	case !options.Stream.IsZero():
 		return identity.Stream
-	case options.Token == "" && options.Deduplicate && contentid.GetWindow(table) != manifest.Window{}:
+	case options.Token == "" && options.Deduplicate && contentid.GetWindow(table) != manifest.Window{} && (options.FallbackToken == "" || !table.Deduplication.HasAddedWindow):
 		return identity.Content
 	case options.Token != "" || options.FallbackToken != "":
 		return identity.Token
@@ -160,36 +160,37 @@ func (i *Insert) GetHostName() string {
 func (i *Insert) resolveColumns() error {
 	columns := i.table.Columns
 	i.input.Fields, i.input.ColumnIndexes = make([]column.Field, 0, len(columns)), make(map[string]int, len(columns))
-	addField := func(index int) {
-		i.input.Fields = append(i.input.Fields, column.Field{Name: columns[index].Name, Type: columns[index].Type})
+	addField := func(index int, name string) {
+		i.input.Fields = append(i.input.Fields, column.Field{Name: name, Type: columns[index].Type})
 		i.input.ColumnIndexes[columns[index].Name] = index
 	}
 	if i.options.Columns == nil {
 		for index := range columns {
 			if i.input.CanSupply(columns[index]) {
-				addField(index)
+				addField(index, columns[index].Name)
 			}
 		}
 	}
 	for _, name := range i.options.Columns {
-		index := slices.IndexFunc(columns, func(c schema.Column) bool { return c.Name == name && !c.Hidden })
-		_, isRepeated := i.input.ColumnIndexes[name]
-		switch {
-		case index < 0:
+		target := i.table.FindInsertedColumn(name)
+		if target == nil {
 			return errcode.New(errcode.NoSuchColumnInTable, "table %s.%s has no column %q", i.table.Database, i.table.Name, name)
+		}
+		index := slices.IndexFunc(columns, func(c schema.Column) bool { return c.ID == target.ID })
+		switch _, isRepeated := i.input.ColumnIndexes[target.Name]; {
 		case !i.input.CanSupply(columns[index]):
 			return errcode.New(errcode.IllegalColumn, "cannot insert into column %q, because it is MATERIALIZED", name)
 		case isRepeated:
 			return errcode.New(errcode.DuplicateColumn, "column %q is listed more than once", name)
 		}
-		addField(index)
+		addField(index, name)
 	}
 	return nil
 }
 
 // IsMaterialized reports whether the named column is left out of the insert only because it is MATERIALIZED.
 func (i *Insert) IsMaterialized(name string) bool {
-	c := i.table.FindColumn(name)
+	c := i.table.FindInsertedColumn(name)
 	return c != nil && !c.Hidden && !i.input.CanSupply(*c) && i.options.Columns == nil
 }
 
@@ -205,6 +206,7 @@ func (i *Insert) Input() *insertid.Input { return &i.input }
 // ConfigureReader sets those options that report to the insert what identifies it.
 func (i *Insert) ConfigureReader(options *format.ReaderOptions) {
 	options.DroppedFields, options.IsLegacyDroppedField = i.input.ListDroppedFields(), i.input.IsLegacyDroppedField
+	options.OtherNames = i.mapOtherNames()
 	options.RecordSkippedField, options.RecordColumnNames = i.input.RecordSkippedField, i.input.RecordColumnNames
 	if i.content != nil {
 		i.content.ConfigureReader(options)
@@ -297,6 +299,7 @@ func (i *Insert) Append(batch *format.Batch) error {
 	if err := i.admission.acquireCPU(); err != nil {
 		return err
 	}
+	i.renameFields(batch)
 	err := i.addBatch(batch)
 	if err == nil && i.admission.isAttached {
 		return i.admission.acquireCPU()

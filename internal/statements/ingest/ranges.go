@@ -13,13 +13,13 @@ import (
 // DefersRangeCheck reports whether field can be the copy of a column that holds values outside its type. A part that is older
 // than a column computes such values unchecked, because an error would block its reads and merges.
 func (i *Insert) DefersRangeCheck(field column.Field) bool {
-	target := i.table.FindColumn(field.Name)
+	target := i.table.FindInsertedColumn(field.Name)
 	return target != nil && target.Type.Equal(field.Type) && (target.Expression != "" || i.options.AllowsMaterialized)
 }
 
 // DefersTextRangeCheck is DefersRangeCheck for text, which is no evidence of a copy unless the column has an expression.
 func (i *Insert) DefersTextRangeCheck(field column.Field) bool {
-	return i.DefersRangeCheck(field) && i.table.FindColumn(field.Name).Expression != ""
+	return i.DefersRangeCheck(field) && i.table.FindInsertedColumn(field.Name).Expression != ""
 }
 
 // checkRange refuses the values outside the type of the column with the given index, if it has an expression. It accepts a

@@ -5,12 +5,14 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 
 	"lodestone.example/lodestone.git/internal/format"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql/layout"
+	"lodestone.example/lodestone.git/internal/statements/ingest/contentid"
 )
 
 // ExplainInputError returns a retryable error in place of err if the input may have been refused because this node read it
@@ -88,22 +90,28 @@ func (i *Insert) hasSameMeaning(table *schema.Table) bool {
 			return false
 		}
 	}
+	if selectKind(table, i.options) != i.input.Kind || i.content != nil && contentid.GetWindow(table) != contentid.GetWindow(i.table) {
+		return false
+	}
 	hasLostField := false
 	for _, previous := range i.table.Columns {
 		current := table.FindColumnByID(previous.ID)
-		if current != nil && (current.Name != previous.Name || current.Expression != previous.Expression || !current.Type.Equal(previous.Type)) {
+		if current != nil && !i.hasSameValues(table, previous, *current) {
 			return false
 		}
-		hasLostField = hasLostField || current == nil && slices.ContainsFunc(i.input.Fields, func(f column.Field) bool { return f.Name == previous.Name })
+		hasLostField = hasLostField || current == nil && slices.ContainsFunc(i.input.Fields, func(f column.Field) bool {
+			target := i.table.FindInsertedColumn(f.Name)
+			return target != nil && target.ID == previous.ID
+		})
 	}
 	// A retry that was read under table can have been saved in another shard, without finding these rows.
 	if i.options.Columns != nil || hasLostField && i.content != nil && i.content.CanChangeShard() {
 		return !hasLostField
 	}
 	isUnframed := i.input.IsUnframed()
-	remainingFields := slices.DeleteFunc(slices.Clone(i.input.Fields), func(f column.Field) bool { return table.FindColumn(f.Name) == nil })
+	remainingFields := slices.DeleteFunc(slices.Clone(i.input.Fields), func(f column.Field) bool { return table.FindInsertedColumn(f.Name) == nil })
 	if hasLostField && isUnframed || slices.ContainsFunc(i.input.Fields, func(f column.Field) bool {
-		return table.FindColumn(f.Name) == nil && format.CanShadowField(f.Name, remainingFields)
+		return table.FindInsertedColumn(f.Name) == nil && format.CanShadowField(f.Name, remainingFields)
 	}) {
 		return false
 	}
@@ -115,13 +123,30 @@ func (i *Insert) hasSameMeaning(table *schema.Table) bool {
 	})
 }
 
+// hasSameValues reports whether the values that the rows have for previous are those that the input gives its later definition current.
+func (i *Insert) hasSameValues(table *schema.Table, previous, current schema.Column) bool {
+	if current.Name != previous.Name && (i.input.HasSkippedField || i.input.HasDroppedField || table.FindColumn(previous.Name) != nil || i.table.FindInsertedColumn(current.Name) != nil) {
+		return false
+	}
+	if current.Expression != previous.Expression {
+		return false
+	}
+	if current.Type.Equal(previous.Type) {
+		return true
+	}
+	isInteger := func(t *column.Type) bool { return t.Kind.IsInteger() && t.Nullable == previous.Type.Nullable }
+	isRead := slices.ContainsFunc(table.Columns, func(c schema.Column) bool { return strings.Contains(c.Expression, current.Name) })
+	return !isRead && current.Expression == "" && !table.IsRollupSource() && !i.input.HasFixedWidths() &&
+		(column.HasSameValuesAndDefault(previous.Type, current.Type) || isInteger(previous.Type) && isInteger(current.Type))
+}
+
 // takeBufferedRows removes the rows in memory, and returns them with the columns that table still has.
 func (i *Insert) takeBufferedRows(table *schema.Table) (batches []*format.Batch) {
 	var fields []column.Field
 	var sourceIndexes []int
 	for index, c := range i.table.Columns {
-		if table.FindColumnByID(c.ID) != nil {
-			fields, sourceIndexes = append(fields, column.Field{Name: c.Name, Type: c.Type}), append(sourceIndexes, index)
+		if current := table.FindColumnByID(c.ID); current != nil {
+			fields, sourceIndexes = append(fields, column.Field{Name: current.Name, Type: c.Type}), append(sourceIndexes, index)
 		}
 	}
 	for _, partition := range i.partitions {

@@ -118,6 +118,9 @@ func (i *Insert) estimateConvertedBytes(batch *format.Batch) (sizeBytes int) {
 		vector := batch.Block.Vectors[fieldIndex]
 		if index, isColumn := i.input.ColumnIndexes[field.Name]; isColumn {
 			sizeBytes += cast.EstimateResultBytes(vector, field.Type, i.table.Columns[index].Type)
+			for _, earlier := range i.table.Columns[index].EarlierTypes {
+				sizeBytes += cast.EstimateResultBytes(vector, field.Type, earlier.Type)
+			}
 		}
 		for index := range i.table.Deduplication.DroppedColumns {
 			if dropped := &i.table.Deduplication.DroppedColumns[index]; dropped.Name == field.Name {

@@ -21,6 +21,8 @@ type divisor uint32
 
 func (divisor) ListColumns() []schema.ColumnID { return []schema.ColumnID{1} }
 
+func (divisor) ListRangeTypes() []*column.Type { return []*column.Type{column.UInt32} }
+
 func (divisor) SelectRanges(_ []part.Ranges, count int) []bool {
 	return slices.Repeat([]bool{true}, count)
 }

@@ -93,7 +93,7 @@ func TestPruningReadsOnlyTheFooterOnce(t *testing.T) {
 	table := parttest.NewEventsTable()
 	file := store.Build(t, parttest.NewIdentity(table, 1, 50_000), parttest.GenerateEvents(0, 50_000))
 	for _, definition := range table.Columns {
-		_, err := file.GetRanges(definition.ID)
+		_, err := file.GetRanges(definition.ID, definition.Type)
 		require.NoError(t, err)
 	}
 	if readBytes, memoryBytes := fs.readBytes.Load(), store.Cache.GetMemoryBytes(); readBytes > 2048 || memoryBytes > 1024 {

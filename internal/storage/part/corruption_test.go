@@ -151,10 +151,10 @@ func checkErrorsAreClassified(t *testing.T, table *schema.Table, data []byte) {
 	_, err := file.ListInserts()
 	failures := []error{err, part.Describe(io.Discard, bytes.NewReader(data), int64(len(data)))}
 	for _, definition := range table.Columns {
-		_, rangeErr := file.GetRanges(definition.ID)
+		_, rangeErr := file.GetRanges(definition.ID, definition.Type)
 		_, readErr := parttest.ReadColumn(reader, file, definition)
 		failures = append(failures, rangeErr, readErr, parttest.VisitGranules(file, func(segment *part.Segment, _ int) error {
-			_, rangeErr := segment.GetRanges(definition.ID)
+			_, rangeErr := segment.GetRanges(definition.ID, definition.Type)
 			_, keyErr := segment.GetKeys()
 			return errors.Join(rangeErr, keyErr)
 		}))

@@ -81,7 +81,7 @@ func (r *Reader) hasDefaultExpression(id schema.ColumnID) bool {
 // appendComputedColumns appends id and its direct and indirect inputs if the part lacks them, each once and after its own inputs.
 func (r *Reader) appendComputedColumns(computed []*columnReader, segment *Segment, id schema.ColumnID) ([]*columnReader, error) {
 	c, err := r.inputs.getColumn(segment, id)
-	if err != nil || c.storedIndex >= 0 || slices.Contains(computed, c) {
+	if err != nil || c.storedIndex >= 0 || c.narrowColumn != nil || slices.Contains(computed, c) {
 		return computed, err
 	}
 	if r.hasDefaultExpression(id) {

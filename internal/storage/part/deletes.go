@@ -13,6 +13,8 @@ import (
 // RowCondition is the compiled condition of a delete. It is safe for concurrent use.
 type RowCondition interface {
 	ListColumns() []schema.ColumnID
+	// ListRangeTypes returns the type in which SelectRanges takes each of ListColumns.
+	ListRangeTypes() []*column.Type
 	// SelectRanges returns, for each of count row sets, whether a row can match. ranges is parallel to ListColumns.
 	SelectRanges(ranges []Ranges, count int) []bool
 	// SelectRows returns the ascending indexes of the matching rows. The vectors of rows are parallel to ListColumns.
@@ -133,15 +135,15 @@ func (f *RowFilter) OpenSegment(segment *Segment, index int) (*RowFilter, error)
 }
 
 // narrow returns the selected deletes that can match one of count row sets.
-func (f *RowFilter) narrow(getRanges func(schema.ColumnID) (Ranges, error), count int, isSelected func(filteredDelete) bool) (*RowFilter, error) {
+func (f *RowFilter) narrow(getRanges func(schema.ColumnID, *column.Type) (Ranges, error), count int, isSelected func(filteredDelete) bool) (*RowFilter, error) {
 	var narrowed []filteredDelete
 	for _, d := range f.deletes {
 		if !isSelected(d) {
 			continue
 		}
 		var ranges []Ranges
-		for _, id := range d.ListColumns() {
-			columnRanges, err := getRanges(id)
+		for index, id := range d.ListColumns() {
+			columnRanges, err := getRanges(id, d.ListRangeTypes()[index])
 			if err != nil {
 				return nil, err
 			}

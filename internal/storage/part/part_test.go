@@ -60,7 +60,7 @@ func checkIndexes(t *testing.T, table *schema.Table, file *part.File, sorted *co
 		}
 		for index, definition := range table.Columns {
 			values, rows := sorted.Vectors[index].Slice(start, end), []uint32{uint32(end-start) / 2, 0, uint32(end - start - 1)}
-			ranges, err := segment.GetRanges(definition.ID)
+			ranges, err := segment.GetRanges(definition.ID, definition.Type)
 			require.NoError(t, err)
 			checkRange(t, definition.Type, ranges, granule, values)
 			selected, err := reader.ReadRows(segment, granule, definition.ID, rows)
@@ -74,7 +74,7 @@ func checkIndexes(t *testing.T, table *schema.Table, file *part.File, sorted *co
 		return nil
 	}))
 	for index, definition := range table.Columns {
-		ranges, err := file.GetRanges(definition.ID)
+		ranges, err := file.GetRanges(definition.ID, definition.Type)
 		require.NoError(t, err)
 		checkRange(t, definition.Type, ranges, 0, sorted.Vectors[index])
 	}
@@ -146,7 +146,7 @@ func TestSeveralSegments(t *testing.T) {
 	sorted := parttest.SortBlock(table, block)
 	parttest.CheckRows(t, table, file, sorted)
 	checkIndexes(t, table, file, sorted, true)
-	ranges, err := file.GetSegmentRanges(1)
+	ranges, err := file.GetSegmentRanges(1, column.Int32)
 	require.NoError(t, err)
 	vectortest.CheckEqual(t, "segment maxima", ranges.Maximum, column.NewFixed[int32](-4000, 1000))
 }
@@ -172,9 +172,9 @@ func TestPartitionRanges(t *testing.T) {
 	}
 	files := []*part.File{build(oldTable, 1, 100), build(newTable, 0, 7), build(newTable, 0, -3)}
 	partition := part.NewPartition("all", files)
-	checkRange(t, nullableInt, partition.GetRanges(1), 0, &column.Nullable{Nulls: []uint8{1, 0, 0}, Values: column.NewFixed[int8](0, 7, -3)})
+	checkRange(t, nullableInt, partition.GetRanges(1, nullableInt), 0, &column.Nullable{Nulls: []uint8{1, 0, 0}, Values: column.NewFixed[int8](0, 7, -3)})
 	withMissingFile := part.NewPartition("all", append(files, store.Cache.NewFile("missing", 1)))
-	for name, ranges := range map[string]part.Ranges{"added column": partition.GetRanges(2), "missing file": withMissingFile.GetRanges(1)} {
+	for name, ranges := range map[string]part.Ranges{"added column": partition.GetRanges(2, column.UInt8), "missing file": withMissingFile.GetRanges(1, nullableInt)} {
 		if ranges.Flags[0] != part.HasNull|part.HasValue {
 			t.Errorf("%s: flags %03b, expected an unknown range", name, ranges.Flags[0])
 		}

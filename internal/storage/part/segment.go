@@ -126,21 +126,24 @@ func (s *Segment) GetRowCount(granule int) int { return s.granules[granule].RowC
 // GetGranule returns the description of granule.
 func (s *Segment) GetGranule(granule int) Granule { return s.granules[granule] }
 
-// GetRanges returns one range for each granule.
-func (s *Segment) GetRanges(id schema.ColumnID) (Ranges, error) {
+// GetRanges returns one range of the type t for each granule.
+func (s *Segment) GetRanges(id schema.ColumnID, t *column.Type) (Ranges, error) {
 	index, isStored := s.schema.indexByID[id]
 	if !isStored {
 		return newUnknownRanges(len(s.granules)), nil
 	}
 	var list rangeList
-	if s.inline != nil {
-		err := s.appendInlineRange(&list, index)
-		return list.Ranges, err
-	}
-	if err := list.appendEncoded(s.sections.Get(index), s.schema.columns[index].Type, len(s.granules)); err != nil {
-		return Ranges{}, NewCorruptionError(s.path, "granule ranges of column %d: %w", id, err)
-	}
-	return list.Ranges, nil
+	storedType := s.schema.columns[index].Type
+	err := list.appendStored(storedType, t, func(list *rangeList) error {
+		if s.inline != nil {
+			return s.appendInlineRange(list, index)
+		}
+		if err := list.appendEncoded(s.sections.Get(index), storedType, len(s.granules)); err != nil {
+			return NewCorruptionError(s.path, "granule ranges of column %d: %w", id, err)
+		}
+		return nil
+	})
+	return list.Ranges, err
 }
 
 var keyDecoderPool = sync.Pool{New: func() any { return new(codec.Decoder) }}

@@ -42,37 +42,42 @@ func (p *Partition) GetKeyBounds(id schema.ColumnID) (Ranges, error) {
 	return newUnknownRanges(1), nil
 }
 
-// GetRanges returns one range that covers all files. It is cached. A file that cannot be read makes the range
+// GetRanges returns one range of the type t that covers all files. It is cached. A file that cannot be read makes the range
 // unknown, so that the error is reported by the query that needs the file.
-func (p *Partition) GetRanges(id schema.ColumnID) Ranges { return p.loadRanges(id).union }
+func (p *Partition) GetRanges(id schema.ColumnID, t *column.Type) Ranges {
+	return p.loadRanges(id, t).union
+}
 
 // GetFileRanges is GetRanges with one range for each of Files. Those of strings are unknown, because their size has no small bound.
-func (p *Partition) GetFileRanges(id schema.ColumnID) Ranges {
-	if ranges := p.loadRanges(id).files; ranges.Flags != nil {
+func (p *Partition) GetFileRanges(id schema.ColumnID, t *column.Type) Ranges {
+	if ranges := p.loadRanges(id, t).files; ranges.Flags != nil {
 		return ranges
 	}
 	return newUnknownRanges(len(p.Files))
 }
 
-type partitionRanges struct{ union, files Ranges }
+type partitionRanges struct {
+	union, files Ranges
+	columnType   *column.Type
+}
 
-func (p *Partition) loadRanges(id schema.ColumnID) *partitionRanges {
-	if cached, ok := p.rangesByColumn.Load(id); ok {
+func (p *Partition) loadRanges(id schema.ColumnID, t *column.Type) *partitionRanges {
+	if cached, ok := p.rangesByColumn.Load(id); ok && cached.(*partitionRanges).columnType.Equal(t) {
 		return cached.(*partitionRanges)
 	}
 	p.loadMutex.Lock()
 	defer p.loadMutex.Unlock()
-	if cached, ok := p.rangesByColumn.Load(id); ok {
+	if cached, ok := p.rangesByColumn.Load(id); ok && cached.(*partitionRanges).columnType.Equal(t) {
 		return cached.(*partitionRanges)
 	}
 	var all rangeList
 	for index, file := range p.Files {
-		if file.appendSegmentRanges(&all, id) != nil {
+		if file.appendSegmentRanges(&all, id, t) != nil {
 			return &partitionRanges{union: newUnknownRanges(1)}
 		}
 		all.uniteFrom(index)
 	}
-	ranges := &partitionRanges{union: all.computeUnion()}
+	ranges := &partitionRanges{union: all.computeUnion(), columnType: t}
 	if _, isString := all.Minimum.(*column.Strings); !isString {
 		ranges.files = all.Ranges
 	}

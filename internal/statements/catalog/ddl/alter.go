@@ -20,7 +20,7 @@ func alterDefinition(table *schema.Table, command sql.AlterCommand) (bool, error
 			return false, nil
 		}
 		return true, addColumn(table, command)
-	case sql.DropColumn, sql.CommentColumn:
+	case sql.DropColumn, sql.CommentColumn, sql.RenameColumn, sql.ModifyColumn:
 		target := table.FindColumn(command.Column.Name)
 		switch {
 		case target == nil && command.Conditional:
@@ -29,10 +29,16 @@ func alterDefinition(table *schema.Table, command sql.AlterCommand) (bool, error
 			return false, newMissingColumnError(table, command.Column.Name)
 		case command.Kind == sql.DropColumn:
 			return true, dropColumn(table, *target)
+		case command.Kind == sql.RenameColumn:
+			return true, renameColumn(table, target, command)
+		case command.Kind == sql.ModifyColumn:
+			return modifyColumn(table, target, command)
 		}
 		target.Comment = command.Column.Comment
 	case sql.AddProjection, sql.DropProjection, sql.MaterializeProjection:
 		return alterProjections(table, command)
+	case sql.ModifySetting, sql.ResetSetting:
+		return modifySettings(table, command)
 	case sql.ModifyTTL:
 		table.TTL = sql.FormatExpression(command.TTL)
 	case sql.RemoveTTL:
@@ -91,28 +97,30 @@ func dropColumn(table *schema.Table, target schema.Column) error {
 	if user := findColumnUser(table, target); user != "" {
 		return errcode.New(errcode.IllegalColumn, "cannot drop column %q, because %s uses it", target.Name, user)
 	}
-	recordDroppedColumn(table, target)
+	for _, hashed := range target.ListHashedTypes() {
+		hashed.DefaultKind = target.DefaultKind
+		recordDroppedColumn(table, hashed)
+	}
 	table.Columns = slices.DeleteFunc(table.Columns, func(c schema.Column) bool { return c.ID == target.ID })
 	return nil
 }
 
 // findColumnUser names a clause that depends on target, or returns the empty string.
 func findColumnUser(table *schema.Table, target schema.Column) string {
-	switch {
-	case IsInSortKey(table, target):
-		return "ORDER BY"
-	case MentionsColumn(target.Name, table.PartitionBy...):
-		return "PARTITION BY"
+	switch user := findKeyUser(table, target); {
+	case user != "":
+		return user
 	case MentionsColumn(target.Name, table.TTL):
 		return "TTL"
-	case table.Replacing != nil && target.ID != 0 && (target.ID == table.Replacing.VersionID || target.ID == table.Replacing.IsDeletedID):
-		return "the engine"
 	case isReadByPendingDelete(table, target.ID):
 		return "a delete that system.mutations lists as unfinished"
 	}
 	for _, other := range table.Columns {
 		if other.ID != target.ID && MentionsColumn(target.Name, other.Expression) {
 			return "the expression of column " + sql.QuoteName(other.Name)
+		}
+		if other.PartDefault != nil && slices.ContainsFunc(other.PartDefault.Inputs, func(input schema.Column) bool { return input.ID == target.ID }) {
+			return "the default with which column " + sql.QuoteName(other.Name) + " was added"
 		}
 	}
 	return ""

@@ -15,14 +15,23 @@ const maximumDroppedColumnCount = 64
 // defineDeduplication validates the deduplication settings of a new table, and makes its engine select among them.
 func defineDeduplication(table *schema.Table, hasEngineClause bool) error {
 	table.Deduplication.FollowsEngine = true
-	for _, name := range []string{schema.NonReplicatedWindowSetting, schema.ReplicatedWindowSetting, schema.ReplicatedWindowSecondsSetting} {
-		value, isSet := table.Settings[name]
-		if _, err := strconv.ParseUint(value, 10, 64); isSet && err != nil {
-			return errcode.New(errcode.BadArguments, "the table setting %s is %.100q, expected an unsigned integer", name, value)
-		}
-		if isSet && !hasEngineClause && name != schema.NonReplicatedWindowSetting {
+	if err := checkWindowSettings(table.Settings); err != nil {
+		return err
+	}
+	for _, name := range []string{schema.ReplicatedWindowSetting, schema.ReplicatedWindowSecondsSetting} {
+		if _, isSet := table.Settings[name]; isSet && !hasEngineClause {
 			return errcode.New(errcode.BadArguments, "the table setting %s has no effect on MergeTree, the default engine; "+
 				"add ENGINE = ReplicatedMergeTree to deduplicate inserts without a token, or remove the setting", name)
+		}
+	}
+	return nil
+}
+
+func checkWindowSettings(values map[string]string) error {
+	for _, name := range []string{schema.NonReplicatedWindowSetting, schema.ReplicatedWindowSetting, schema.ReplicatedWindowSecondsSetting} {
+		value, isSet := values[name]
+		if _, err := strconv.ParseUint(value, 10, 64); isSet && err != nil {
+			return errcode.New(errcode.BadArguments, "the table setting %s is %.100q, expected an unsigned integer", name, value)
 		}
 	}
 	return nil
@@ -100,7 +109,7 @@ func recordDroppedDefaults(altered, previous *schema.Table, passedFenceVersion u
 // appendInputColumns appends each column of table that an expression of the result reads.
 func appendInputColumns(columns []schema.Column, table *schema.Table) []schema.Column {
 	for index := 0; index < len(columns); index++ {
-		columns[index].Comment = ""
+		columns[index].Comment, columns[index].EarlierTypes, columns[index].PartDefault = "", nil, nil
 		for _, input := range table.Columns {
 			isIncluded := func(c schema.Column) bool { return c.ID == input.ID }
 			if expression := columns[index].Expression; expression != "" && MentionsColumn(input.Name, expression) && !slices.ContainsFunc(columns, isIncluded) {

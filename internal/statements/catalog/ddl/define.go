@@ -254,10 +254,14 @@ func defineSettings(table *schema.Table, assignments []sql.Setting) error {
 			}
 			table.Settings[setting.Name] = setting.Value
 		case !settings.IsKnown(setting.Name): // The clause can also hold settings of the statement.
-			return errcode.New(errcode.UnknownSetting, "the table setting %.100q is unknown or not supported", setting.Name)
+			return newUnknownSettingError(setting.Name)
 		}
 	}
 	return checkTableSettings(table.Settings)
+}
+
+func newUnknownSettingError(name string) error {
+	return errcode.New(errcode.UnknownSetting, "the table setting %.100q is unknown or not supported", name)
 }
 
 // validateTable checks that every node can decode and compile table. previous is empty for a new table.

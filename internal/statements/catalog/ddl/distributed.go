@@ -168,8 +168,16 @@ func (p *planner) alterDistributedTable(table *Table, target *schema.Table, comm
 func isRepeated(table *schema.Table, command sql.AlterCommand) bool {
 	declared, existing := command.Column, table.FindColumn(command.Column.Name)
 	switch {
+	case command.Kind == sql.RenameColumn && existing == nil:
+		renamed := table.FindInsertedColumn(declared.Name)
+		return command.Conditional || renamed != nil && renamed.Name == command.NewName
 	case existing == nil:
-		return command.Kind == sql.DropColumn || command.Kind == sql.CommentColumn && command.Conditional
+		return command.Kind == sql.DropColumn || (command.Kind == sql.CommentColumn || command.Kind == sql.ModifyColumn) && command.Conditional
+	case command.Kind == sql.ModifyColumn && command.RemovedProperty != "":
+		return removeProperty(new(*existing), command.RemovedProperty) != nil
+	case command.Kind == sql.ModifyColumn:
+		isChanged, err := alterDefinition(new(*table), command)
+		return !isChanged && err == nil
 	case command.Kind != sql.AddColumn:
 		return command.Kind == sql.CommentColumn && declared.Comment == existing.Comment
 	case command.Conditional && existing.ID < cmp.Or(table.Deduplication.FirstAddedColumnID, table.NextColumnID):
@@ -182,14 +190,7 @@ func isRepeated(table *schema.Table, command sql.AlterCommand) bool {
 // hasDeclaredPosition reports whether the column id is where an ADD COLUMN command puts it. Later columns do not count.
 func hasDeclaredPosition(table *schema.Table, id schema.ColumnID, command sql.AlterCommand) bool {
 	columns := slices.DeleteFunc(ListVisibleColumns(table), func(c schema.Column) bool { return c.ID > id && c.Name != command.After })
-	switch index := slices.IndexFunc(columns, func(c schema.Column) bool { return c.ID == id }); {
-	case command.First:
-		return index == 0
-	case command.After != "":
-		return index > 0 && columns[index-1].Name == command.After
-	default:
-		return index == len(columns)-1
-	}
+	return hasPosition(columns, id, command)
 }
 
 func newDistributedError(action string, target *schema.Table) error {

@@ -22,6 +22,8 @@ const (
 	minimumExpirySeconds = 10 * 60
 )
 
+const wholePartsSetting = "ttl_only_drop_parts"
+
 // ExpireRows is a statement that begins a delete of the rows that have expired at UnixTime. Its plan is empty if the TTL removes no single rows.
 type ExpireRows struct {
 	sql.Options
@@ -34,12 +36,12 @@ type ExpireRows struct {
 
 // DropsOnlyWholeParts reports whether ttl_only_drop_parts is set.
 func DropsOnlyWholeParts(table *schema.Table) bool {
-	value := table.Settings["ttl_only_drop_parts"]
+	value := table.Settings[wholePartsSetting]
 	return value == "1" || strings.EqualFold(value, "true")
 }
 
 func checkTTLSettings(values map[string]string) error {
-	if value, isSet := values["ttl_only_drop_parts"]; isSet && !slices.Contains([]string{"0", "1", "false", "true"}, strings.ToLower(value)) {
+	if value, isSet := values[wholePartsSetting]; isSet && !slices.Contains([]string{"0", "1", "false", "true"}, strings.ToLower(value)) {
 		return errcode.New(errcode.BadArguments, "ttl_only_drop_parts = %.100s is not 0 or 1", value)
 	}
 	if value, isSet := values["merge_with_ttl_timeout"]; isSet {
@@ -53,12 +55,12 @@ func checkTTLSettings(values map[string]string) error {
 // isIgnoredTTLSetting reports whether the setting name is ttl_only_drop_parts = 0 in a table that expires no single rows.
 // checkRowExpiry would refuse a copy of such a table that kept it.
 func isIgnoredTTLSetting(table *schema.Table, name string) bool {
-	return name == "ttl_only_drop_parts" && !DropsOnlyWholeParts(table) && !table.ExpiresRows
+	return name == wholePartsSetting && !DropsOnlyWholeParts(table) && !table.ExpiresRows
 }
 
 // checkRowExpiry refuses a new table that asks for the expiry of single rows before the catalog can record it.
 func (p *planner) checkRowExpiry(table *schema.Table) error {
-	if _, isSet := table.Settings["ttl_only_drop_parts"]; !isSet || DropsOnlyWholeParts(table) {
+	if _, isSet := table.Settings[wholePartsSetting]; !isSet || DropsOnlyWholeParts(table) {
 		return nil
 	}
 	return p.FormatVersion.Get().Require(clusterformat.Version4, "ttl_only_drop_parts = 0")

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
@@ -400,6 +401,9 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 			p.addOperation(table, kind, partitionID)
 			continue
 		}
+		if err := p.checkCommandKind(command, statement.Commands); err != nil {
+			return err
+		}
 		changed, err := alterDefinition(&definition, command)
 		if err != nil {
 			return err
@@ -419,11 +423,11 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 	hasSameColumns := slices.EqualFunc(table.Definition.Columns, definition.Columns, hasSameMeaning)
 	table.Definition = &definition
 	p.putTable(table)
-	if !hasSameColumns {
+	if !hasSameColumns || !hasSameWindow(&definition, stored) {
 		definition.FenceVersion = definition.Version
-		if err := recordDroppedDefaults(&definition, stored, table.PassedFenceVersion); err != nil {
-			return err
-		}
+	}
+	if err := cmp.Or(finishColumnChanges(&definition, stored, table.PassedFenceVersion), recordDroppedDefaults(&definition, stored, table.PassedFenceVersion)); err != nil {
+		return err
 	}
 	err = cmp.Or(validateTable(&definition, stored), p.requireKnownFunctions(&definition), p.checkCollapsing(&definition, stored), p.checkProjections(&definition), p.checkDependentViews(&definition))
 	if err != nil {
@@ -434,8 +438,15 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 
 func (p *planner) describeCommand(altered *schema.Table, command sql.AlterCommand) {
 	argument := cmp.Or(command.Column.Name, command.Projection.Name)
-	if command.Kind == sql.ModifyTTL {
+	switch command.Kind {
+	case sql.ModifyTTL:
 		argument = altered.TTL
+	case sql.RenameColumn:
+		argument += " TO " + command.NewName
+	case sql.ModifyColumn:
+		argument = formatColumn(*altered.FindColumn(argument))
+	case sql.ModifySetting, sql.ResetSetting:
+		argument = strings.Join(column.MapSlice(command.Settings, func(s sql.Setting) string { return strings.TrimSuffix(s.Name+" = "+s.Value, " = ") }), ", ")
 	}
 	p.describeEffect("ALTER TABLE %s %s %s", GetName(altered), command.Kind, argument)
 }

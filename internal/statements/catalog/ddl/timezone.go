@@ -13,7 +13,7 @@ import (
 func requireEmbeddedZones(table, previous *schema.Table) error {
 	var names, expressions []string
 	for _, c := range table.Columns {
-		if previous.FindColumnByID(c.ID) == nil {
+		if old := previous.FindColumnByID(c.ID); old == nil || old.Expression != c.Expression {
 			names, expressions = append(names, c.Type.ListTimeZones()...), append(expressions, c.Expression)
 		}
 	}

@@ -77,12 +77,32 @@ func (p *planner) checkRollups(altered, previous *schema.Table) error {
 			source, target = altered, p.state.FindTableByUUID(rollup.TargetUUID).Definition
 		}
 		view := p.state.FindTableByUUID(rollup.ViewUUID).Definition
-		_, err := p.CheckRollup(rollup, source, target)
+		canFail, err := p.CheckRollup(rollup, source, target)
 		if err == nil {
-			err = p.checkSameViewColumns(view, altered, previous)
+			err = cmp.Or(p.checkSameViewColumns(view, altered, previous), p.keepDerivedRows(rollup, source, altered, previous, canFail))
 		}
 		if err != nil {
 			return errcode.New(errcode.IllegalColumn, "the statement would break the materialized view %s: %w", GetName(view), err)
+		}
+	}
+	return nil
+}
+
+// keepDerivedRows makes an archive precede a MODIFY COLUMN after which rollup could derive other values from the earlier inserts.
+// canFail is the new result of CheckRollup.
+func (p *planner) keepDerivedRows(rollup schema.Rollup, source, altered, previous *schema.Table, canFail bool) error {
+	couldFail := slices.ContainsFunc(source.Rollups, func(r schema.Rollup) bool { return r.ViewUUID == rollup.ViewUUID && r.CanFail })
+	for _, c := range altered.Columns {
+		old := previous.FindColumnByID(c.ID)
+		if old == nil || old.Type.Equal(c.Type) && (old.Expression == c.Expression || altered.IsRollupSource()) {
+			continue
+		}
+		isRead := altered.IsRollupSource() && (strings.Contains(rollup.Query, c.Name) || strings.Contains(strings.ReplaceAll(rollup.Query, "count(*)", ""), "*"))
+		if canFail && (!couldFail || isRead && !column.HasSameValues(old.Type, c.Type) || old.Expression != c.Expression) {
+			return errcode.New(errcode.IllegalColumn, "a saved row could make it fail after the change of column %q", c.Name)
+		}
+		if isRead || !altered.IsRollupSource() {
+			p.flushedRollups = append(p.flushedRollups, rollup)
 		}
 	}
 	return nil

@@ -44,11 +44,9 @@ func (s *Service) WatchFences(ctx context.Context) {
 	}
 }
 
-// needsFenceRecord reports whether the record ends lookups in other shards, the upgrade barrier, or the limit on dropped defaults.
+// needsFenceRecord reports whether the record ends lookups in other shards, the upgrade barrier, or the refusal of an ALTER.
 func (s *Service) needsFenceRecord(table *schema.Table) bool {
-	canNeedOtherShards := table.ShardCount > 1 && table.Deduplication.HasChangedColumns()
-	isLimited := len(table.Deduplication.EarlierColumns) >= schema.MaxEarlierDefinitionCount
-	return (canNeedOtherShards || isLimited || s.hasUpgradeBarrier(table)) && !s.isFenceRecorded(table)
+	return (table.Deduplication.HasChangedColumns() || len(table.Deduplication.EarlierColumns) >= schema.MaxEarlierDefinitionCount || s.hasUpgradeBarrier(table)) && !s.isFenceRecorded(table)
 }
 
 // isFenceRecorded reports whether the catalog says that all shards have passed the fence of table.

@@ -60,6 +60,9 @@ func (c *Identifier) mayHaveEarlierShard() bool {
 	if !c.CanChangeShard() || !input.IsHashed() {
 		return false
 	}
+	if table.Deduplication.HasRedefinedColumns {
+		return true
+	}
 	droppedColumns, firstAddedID := table.Deduplication.DroppedColumns, table.Deduplication.FirstAddedColumnID
 	hasDropped, hasAdded := len(droppedColumns) > 0, firstAddedID != 0
 	if hasDropped {

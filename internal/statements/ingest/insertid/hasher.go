@@ -45,7 +45,7 @@ type Hasher struct {
 func NewHasher(input *Input, digestKey *[16]byte) *Hasher {
 	table := input.Table
 	newValueHasher := func() *valueHasher {
-		return &valueHasher{deduplication: &table.Deduplication, allowsRounding: input.Kind == identity.Token, supplied: newColumnSetHasher(input.newSecureHash)}
+		return &valueHasher{deduplication: &table.Deduplication, allowsRounding: input.Kind == identity.Token || input.Kind == identity.Stream, supplied: newColumnSetHasher(input.newSecureHash)}
 	}
 	h := &Hasher{input: input, values: newValueHasher()}
 	if input.IsUnordered {

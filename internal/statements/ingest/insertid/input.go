@@ -172,10 +172,16 @@ func (s *Input) isPositional() bool { return s.Columns == nil && !s.hasNames }
 // IsUnframed reports whether a table with more or fewer columns can accept the same rows.
 func (s *Input) IsUnframed() bool { return s.isPositional() && s.framing != exactFraming }
 
+// HasFixedWidths reports whether the types of the columns decide where a value of the input ends.
+func (s *Input) HasFixedWidths() bool { return s.framing == noFraming }
+
 // CanMisalignRetry reports whether an earlier definition can have assigned a value of the input to another column. With
 // delimited rows it cannot if columns were only appended, or only dropped from the end.
 func (s *Input) CanMisalignRetry() bool {
 	deduplication := &s.Table.Deduplication
+	if s.HasFixedWidths() && deduplication.HasRedefinedColumns {
+		return true
+	}
 	if !s.isPositional() || s.framing == noFraming || deduplication.FirstAddedColumnID != 0 && len(deduplication.DroppedColumns) > 0 {
 		return s.isPositional()
 	}

@@ -10,6 +10,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql/cast"
 )
 
 // unorderedHasher computes a ContentHash that does not depend on the order of the rows: the sum of the hashes of
@@ -45,14 +46,35 @@ func (h *unorderedHasher) computeKeyedDigest(valueDigest schema.Digest) schema.D
 	return schema.MakeKeyedDigest(keyID, code)
 }
 
+// valueForm is the values of a column in one of its types. A value is hashed in the oldest that holds it, so MODIFY COLUMN changes no hash.
+type valueForm struct {
+	id            schema.ColumnID
+	values        column.Vector
+	hasOtherValue []uint8
+}
+
+func listValueForms(c *schema.Column, vector column.Vector) []valueForm {
+	return column.MapSlice(c.ListHashedTypes(), func(hashed schema.Column) valueForm {
+		values, hasOtherValue := cast.Narrow(vector, c.Type, hashed.Type)
+		return valueForm{hashed.ID, values, hasOtherValue}
+	})
+}
+
 // addRows adds a batch. supplied is parallel to columns, and nil for those without values.
 func (h *unorderedHasher) addRows(columns []schema.Column, supplied []column.Vector, rowCount int) {
+	var suppliedForms [][]valueForm
+	for index, vector := range supplied {
+		if vector != nil {
+			suppliedForms = append(suppliedForms, listValueForms(&columns[index], vector))
+		}
+	}
 	for row := range rowCount {
 		h.rowBytes = h.rowBytes[:0]
-		for index, vector := range supplied {
-			if vector != nil {
-				h.rowBytes = column.AppendSerialized(binary.AppendUvarint(h.rowBytes, uint64(columns[index].ID)), vector, row)
+		for _, forms := range suppliedForms {
+			for len(forms) > 1 && forms[0].hasOtherValue[row] != 0 {
+				forms = forms[1:]
 			}
+			h.rowBytes = column.AppendSerialized(binary.AppendUvarint(h.rowBytes, uint64(forms[0].id)), forms[0].values, row)
 		}
 		hash := xxh3.Hash128(h.rowBytes)
 		h.high, h.low = h.high+hash.Hi, h.low+hash.Lo

@@ -8,12 +8,12 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/cast"
 )
 
-// valueHasher hashes the values of an insert so that DROP COLUMN does not change the result. The values of a name count
-// as those of the oldest column with that name, dropped or not, whose type can hold them all.
+// valueHasher hashes the values of an insert so that DROP COLUMN and MODIFY COLUMN do not change the result. The values of a name count
+// as those of the oldest column with that name, dropped or not, in the oldest of its types that can hold them all.
 type valueHasher struct {
 	deduplication *schema.Deduplication
 	// allowsRounding lets values count as those of a dropped column that holds them only approximately, such as a Float32.
-	// Without a token that could equate two inserts. With one, the digest tells them apart.
+	// Without a token that could equate two inserts. With one, the digest tells them apart, and in a stream the offsets.
 	allowsRounding bool
 	sortsMaps      bool
 
@@ -62,18 +62,22 @@ func (h *valueHasher) addColumn(current *schema.Column, field column.Field, vect
 	})
 }
 
-// listNamesakes returns nil unless a column with the name was dropped.
+// listNamesakes returns nil unless a column with the name was dropped, or had another type.
 func (h *valueHasher) listNamesakes(name string, current *schema.Column) (namesakes []schema.Column) {
 	for _, dropped := range h.deduplication.DroppedColumns {
 		if dropped.Name == name {
 			namesakes = append(namesakes, dropped)
 		}
 	}
-	if namesakes == nil {
+	if namesakes == nil && (current == nil || current.EarlierTypes == nil) {
 		return nil
 	}
-	if current != nil && !slices.ContainsFunc(namesakes, func(c schema.Column) bool { return c.Type.Equal(current.Type) }) {
-		namesakes = append(namesakes, *current)
+	if current != nil {
+		for _, hashed := range current.ListHashedTypes() {
+			if !slices.ContainsFunc(namesakes, func(c schema.Column) bool { return c.Type.Equal(hashed.Type) }) {
+				namesakes = append(namesakes, hashed)
+			}
+		}
 	}
 	slices.SortFunc(namesakes, func(a, b schema.Column) int { return int(a.ID) - int(b.ID) })
 	for _, namesake := range namesakes {

@@ -252,8 +252,9 @@ func (a *analyzer) newProjection(name string, pipeline *Pipeline) (*Projection, 
 	for index, t := range types {
 		p.StateTable.Columns = append(p.StateTable.Columns, schema.Column{ID: schema.ColumnID(index + 1), Name: strconv.Itoa(index + 1), Type: t})
 	}
-	description := fmt.Sprintf("%d %d %q %v %q %q %q %q", projectionFormatVersion, schema.CurrentFunctionVersion, p.Source.Table.UUID, p.Source.Inserts,
-		formatExpressions(inlined.conditions), formatExpressions(inlined.keys), inlined.calls, types)
+	description := fmt.Sprintf("%d %d %q %v %q %q %q %q %q", projectionFormatVersion, schema.CurrentFunctionVersion, p.Source.Table.UUID, p.Source.Inserts,
+		formatExpressions(inlined.conditions), formatExpressions(inlined.keys), inlined.calls, types,
+		column.MapSlice(p.Source.Columns, func(c SourceColumn) string { return fmt.Sprint(c.ID, c.Type) }))
 	p.ID = fmt.Sprintf("%x", xxh3.HashString128(description).Bytes())
 	p.StateTable.UUID, p.StateTable.NextColumnID = p.ID, schema.ColumnID(len(types)+1)
 	return p, nil

@@ -33,7 +33,7 @@ func (s *Store) RemoveOutdatedStates(ctx context.Context, tableUUID string) erro
 	for _, c := range caches {
 		for _, id := range s.listPartitions(c) {
 			acquired := s.acquireChain(c, id)
-			if spanCount := acquired.divide(snapshot, cmp.Or(partitions[id], &part.Partition{ID: id})).spanCount; spanCount < len(acquired.spans) {
+			if spanCount := acquired.divide(c.projection.StateTable, snapshot, cmp.Or(partitions[id], &part.Partition{ID: id})).spanCount; spanCount < len(acquired.spans) {
 				s.replaceChain(c, id, acquired.spans[:spanCount:spanCount])
 			}
 			s.releaseSpans(acquired.spans)

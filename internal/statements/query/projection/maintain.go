@@ -146,7 +146,7 @@ func (s *Store) buildCache(ctx context.Context, c *cache, isForced bool) (isPend
 func (s *Store) buildPartition(ctx context.Context, c *cache, snapshot *part.Snapshot, partition *part.Partition, isIdle bool) (isPending bool, err error) {
 	acquired := s.acquireChain(c, partition.ID)
 	defer s.releaseSpans(acquired.spans)
-	d := *acquired.divide(snapshot, partition)
+	d := *acquired.divide(c.projection.StateTable, snapshot, partition)
 	if !d.isComplete() { // The spans match again once a delete has found that it does not affect their files.
 		return false, errIncomplete
 	}
@@ -233,7 +233,7 @@ func (s *Store) GetStatus(projectionID string, snapshot *part.Snapshot) (status 
 		for _, file := range partition.Files {
 			status.UncoveredRowCount += file.RowCount()
 		}
-		for _, matching := range acquired.spans[:acquired.divide(snapshot, partition).spanCount] {
+		for _, matching := range acquired.spans[:acquired.divide(c.projection.StateTable, snapshot, partition).spanCount] {
 			status.UncoveredRowCount -= matching.end.rowCount - matching.start.rowCount
 			for _, file := range matching.listFilesWithRows() {
 				summary, _ := file.Summary() // A query reports the damage.

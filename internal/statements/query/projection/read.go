@@ -42,7 +42,7 @@ func (f *sharedFile) divideInserts() bool {
 }
 
 // divide returns the division of source at the last span that ends at one of its prefixes.
-func (c *chain) divide(snapshot *part.Snapshot, source *part.Partition) *division {
+func (c *chain) divide(stateTable *schema.Table, snapshot *part.Snapshot, source *part.Partition) *division {
 	deleteVersion := snapshot.Table.Deletes.GetLastVersion()
 	intactCount := slices.IndexFunc(c.spans, func(s *span) bool { return s.isCorrupt.Load() })
 	if intactCount < 0 {
@@ -68,7 +68,7 @@ func (c *chain) divide(snapshot *part.Snapshot, source *part.Partition) *divisio
 		for _, matching := range c.spans[:d.spanCount] {
 			stateFiles = append(stateFiles, matching.listFilesWithRows()...)
 		}
-		d.states = newStatePartition(source.ID, stateFiles)
+		d.states = newStatePartition(stateTable, source.ID, stateFiles)
 	}
 	if d.spanCount == 0 {
 		d.uncovered = source
@@ -83,13 +83,13 @@ func (c *chain) divide(snapshot *part.Snapshot, source *part.Partition) *divisio
 func (d *division) isComplete() bool { return len(d.ends) > len(d.source.Files) }
 
 // newStatePartition returns nil if there are no files. They are few, so their exact ranges serve as the first bounds of a scan.
-func newStatePartition(id string, files []*part.File) *part.Partition {
+func newStatePartition(table *schema.Table, id string, files []*part.File) *part.Partition {
 	if len(files) == 0 {
 		return nil
 	}
 	states := part.NewPartition(id, files)
 	states.DeriveBounds = func(_ string, id schema.ColumnID) (minimum, maximum column.Vector, isFound bool) {
-		ranges := states.GetRanges(id)
+		ranges := states.GetRanges(id, table.FindColumnByID(id).Type)
 		return ranges.Minimum, ranges.Maximum, ranges.Flags[0] == part.HasValue|part.HasBounds
 	}
 	return states
@@ -154,7 +154,7 @@ func (s *Store) OpenRead(projectionID string, snapshot *part.Snapshot) *Read {
 	spans, divisions := make([]*span, 0, len(snapshot.Partitions)), make([]*division, 0, len(snapshot.Partitions))
 	for _, partition := range snapshot.Partitions {
 		acquired := s.acquireChain(c, partition.ID)
-		spans, divisions = append(spans, acquired.spans...), append(divisions, acquired.divide(snapshot, partition))
+		spans, divisions = append(spans, acquired.spans...), append(divisions, acquired.divide(c.projection.StateTable, snapshot, partition))
 	}
 	read := &Read{
 		States:    s.newStateSnapshot(c, spans),

@@ -14,15 +14,15 @@ import (
 // The stored minimum and maximum of a granule are at least as tight as the sparse key index, but a string with
 // many distinct values has none. If it is in the sort key, the index bounds it in each granule whose earlier key
 // columns are constant.
-func (s *scanner) getGranuleRanges(segment *part.Segment, id schema.ColumnID) (part.Ranges, error) {
-	ranges, err := segment.GetRanges(id)
+func (s *scanner) getGranuleRanges(segment *part.Segment, id schema.ColumnID, t *column.Type) (part.Ranges, error) {
+	ranges, err := segment.GetRanges(id, t)
 	table := s.Snapshot.Table
 	position := slices.Index(table.SortKey, id)
 	isUnbounded := func(flags part.RangeFlags) bool { return flags&part.HasBounds == 0 }
 	if err != nil || position < 0 || !slices.ContainsFunc(ranges.Flags, isUnbounded) {
 		return ranges, err
 	}
-	if t := table.FindColumnByID(id).Type; t.Nullable || !t.Kind.IsString() {
+	if t.Nullable || !t.Kind.IsString() {
 		return ranges, nil
 	}
 	keys, err := segment.GetKeys()

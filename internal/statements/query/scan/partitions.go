@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -27,7 +28,8 @@ type partitionScan struct {
 func (s *scanner) selectPartitions(ctx context.Context, threadCount int) ([]*partitionScan, error) {
 	partitions, fileCount := s.Snapshot.Partitions, 0
 	first := s.newWorker()
-	candidates, err := first.prune(s.Snapshot.GetKeyBounds, len(partitions), selectAll(len(partitions), 1<<len(s.conditions)-1))
+	getKeyBounds := func(id schema.ColumnID, _ *column.Type) (part.Ranges, error) { return s.Snapshot.GetKeyBounds(id) }
+	candidates, err := first.prune(getKeyBounds, len(partitions), selectAll(len(partitions), 1<<len(s.conditions)-1))
 	if err != nil {
 		return nil, err
 	}
@@ -66,9 +68,9 @@ func (s *scanner) selectPartitions(ctx context.Context, threadCount int) ([]*par
 
 // pruneByPartitionKey leaves the other columns to splitPartition, which a LIMIT can make unnecessary.
 func (w *worker) pruneByPartitionKey(partition *part.Partition, undecided conditionSet) ([]selectedRange, error) {
-	return w.prune(func(id schema.ColumnID) (part.Ranges, error) {
+	return w.prune(func(id schema.ColumnID, t *column.Type) (part.Ranges, error) {
 		if slices.Contains(w.partitionKeyColumns, id) {
-			return partition.GetRanges(id), nil
+			return partition.GetRanges(id, t), nil
 		}
 		return partition.GetKeyBounds(id)
 	}, 1, selectAll(1, undecided))
@@ -76,7 +78,8 @@ func (w *worker) pruneByPartitionKey(partition *part.Partition, undecided condit
 
 // selectFiles returns the files of partition that its ranges, and for conditions with an interval their own, do not exclude.
 func (w *worker) selectFiles(partition *part.Partition, undecided conditionSet) ([]selectedRange, error) {
-	selected, err := w.selectRanges(func(id schema.ColumnID) (part.Ranges, error) { return partition.GetRanges(id), nil }, 1, selectAll(1, undecided))
+	getRanges := func(id schema.ColumnID, t *column.Type) (part.Ranges, error) { return partition.GetRanges(id, t), nil }
+	selected, err := w.selectRanges(getRanges, 1, selectAll(1, undecided))
 	if len(selected) == 0 {
 		return nil, err
 	}
@@ -84,7 +87,7 @@ func (w *worker) selectFiles(partition *part.Partition, undecided conditionSet) 
 	selected = selectAll(len(partition.Files), undecided)
 	for _, index := range w.pruneOrder {
 		if c := &w.conditions[index]; c.interval != nil && undecided&(1<<index) != 0 && len(selected) > 0 {
-			selected = w.pruneByInterval(selected, index, partition.GetFileRanges(w.Columns[c.inputs[0]].ID))
+			selected = w.pruneByInterval(selected, index, partition.GetFileRanges(w.Columns[c.inputs[0]].ID, w.Columns[c.inputs[0]].Type))
 		}
 	}
 	return selected, nil

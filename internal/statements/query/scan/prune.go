@@ -16,7 +16,7 @@ type selectedRange struct {
 }
 
 // statistics returns the ranges of a column for the same list of row sets at each call.
-type statistics func(id schema.ColumnID) (part.Ranges, error)
+type statistics func(id schema.ColumnID, t *column.Type) (part.Ranges, error)
 
 // selectAll returns count row sets with the same undecided conditions.
 func selectAll(count int, undecided conditionSet) []selectedRange {
@@ -34,7 +34,7 @@ func (w *worker) prune(getRanges statistics, count int, selected []selectedRange
 			continue
 		}
 		if c := &w.conditions[index]; c.interval != nil {
-			ranges, err := getRanges(w.Columns[c.inputs[0]].ID)
+			ranges, err := getRanges(w.Columns[c.inputs[0]].ID, w.Columns[c.inputs[0]].Type)
 			if err != nil {
 				return nil, err
 			}
@@ -42,7 +42,7 @@ func (w *worker) prune(getRanges statistics, count int, selected []selectedRange
 			continue
 		}
 		for _, input := range w.conditions[index].inputs {
-			ranges, err := getRanges(w.Columns[input].ID)
+			ranges, err := getRanges(w.Columns[input].ID, w.Columns[input].Type)
 			if err != nil {
 				return nil, err
 			}
@@ -120,9 +120,9 @@ func (s *scanner) orderPartitions(partitions []*partitionScan) []*partitionScan 
 	if s.cutoff == nil {
 		return partitions
 	}
-	id := s.Columns[s.cutoffColumn].ID
+	id, t := s.Columns[s.cutoffColumn].ID, s.Columns[s.cutoffColumn].Type
 	return slices.SortedStableFunc(slices.Values(partitions), func(a, b *partitionScan) int {
-		return s.compareFirstKeys(s.getFirstKey(a.GetRanges(id), 0), s.getFirstKey(b.GetRanges(id), 0))
+		return s.compareFirstKeys(s.getFirstKey(a.GetRanges(id, t), 0), s.getFirstKey(b.GetRanges(id, t), 0))
 	})
 }
 
@@ -132,7 +132,7 @@ func (w *worker) selectRanges(getRanges statistics, count int, selected []select
 	if w.cutoff == nil || len(selected) == 0 {
 		return selected, err
 	}
-	ranges, err := getRanges(w.Columns[w.cutoffColumn].ID)
+	ranges, err := getRanges(w.Columns[w.cutoffColumn].ID, w.Columns[w.cutoffColumn].Type)
 	if err != nil {
 		return nil, err
 	}

@@ -158,7 +158,10 @@ func (w *worker) selectGranules(segment *part.Segment, undecided conditionSet) (
 	} else if selected, err = w.findGranules(segment, undecided); err != nil || len(selected) <= unprunedGranuleCount && w.cutoff == nil {
 		return selected, err
 	}
-	return w.selectRanges(func(id schema.ColumnID) (part.Ranges, error) { return w.getGranuleRanges(segment, id) }, segment.GranuleCount(), selected)
+	getRanges := func(id schema.ColumnID, t *column.Type) (part.Ranges, error) {
+		return w.getGranuleRanges(segment, id, t)
+	}
+	return w.selectRanges(getRanges, segment.GranuleCount(), selected)
 }
 
 func (w *worker) emit(block *column.Block) error {
@@ -189,7 +192,7 @@ func (w *worker) readGranules(ctx context.Context, t task) error {
 	var keyRanges part.Ranges
 	if w.cutoff != nil {
 		var err error
-		if keyRanges, err = w.getGranuleRanges(t.segment, w.Columns[w.cutoffColumn].ID); err != nil {
+		if keyRanges, err = w.getGranuleRanges(t.segment, w.Columns[w.cutoffColumn].ID, w.Columns[w.cutoffColumn].Type); err != nil {
 			return err
 		}
 	}
