@@ -31,6 +31,8 @@ type node struct {
 	unnoticedLosses []namedFile
 	// Until starvedUntil, the process runs for starvedRunTime in each starvedPeriod, and its heartbeats continue.
 	starvedUntil time.Duration
+	// reportedDelay is the scheduling delay outside of that time. It delays nothing.
+	reportedDelay time.Duration
 	// Each sync takes serialSyncDuration, and covers the writes before its start. The last one runs from syncStartsAt to syncEndsAt.
 	serialSyncDuration, syncStartsAt, syncEndsAt time.Duration
 	// Only scenarios set these faults.
@@ -64,7 +66,7 @@ type process struct {
 }
 
 func (n *node) readClock() replication.Clock {
-	clock := replication.Clock{Elapsed: n.now, Wall: startTime.Add(n.now + n.clockOffset)}
+	clock := replication.Clock{Elapsed: n.now, Wall: startTime.Add(n.now + n.clockOffset), SchedulingDelay: n.reportedDelay}
 	if n.now < n.starvedUntil {
 		clock.SchedulingDelay = starvedPeriod - tickInterval/2
 	}

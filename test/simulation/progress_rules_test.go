@@ -40,6 +40,7 @@ var handoverMutations = []mutation{
 	{"starved-leader-hands-over", "starved-leader", "still leads", []edit{{slownessFile, "wakeupsPerInsert = 4", "wakeupsPerInsert = 0"}}},
 	{"successor-is-much-faster", "all-replicas-slow", tooManyEpochs, []edit{{slownessFile, "slowDelayFactor = 4", "slowDelayFactor = 0"}}},
 	{"slow-leader-needs-probe", "starved-leader-and-followers-without-etcd", "has ended its epoch", []edit{{slownessFile, " && progress.report.HasRegistryAccess", ""}}},
+	{"mild-handover-needs-three", "busy-leader-and-crashed-follower", tooManyEpochs, []edit{{slownessFile, " || isMild && progress.report.Unreachable != 0", ""}}},
 	{"short-starvation-is-ignored", "short-starvation", tooManyEpochs, []edit{{slownessFile, "= 750 * time.Millisecond", "= time.Duration(1)"}}},
 	{"only-journal-counts", "slow-leader-with-one-link", "still leads", []edit{{slownessFile, "replica, g.isBlockingFollowers()", "replica, false"}}},
 	{"election-allows-for-syncs", "slow-disks-elect-leader", "no replica accepts writes", []edit{{slownessFile, "= 15 * time.Second", "= time.Duration(0)"}}},

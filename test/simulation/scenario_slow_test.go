@@ -17,6 +17,7 @@ var slowScenarios = []scenario{
 	{name: "starved-leader", run: runStarvedLeader},
 	{name: "starved-leader-and-crashed-follower", run: runStarvedLeaderAndCrashedFollower},
 	{name: "starved-leader-and-followers-without-etcd", run: runStarvedLeaderAndFollowersWithoutEtcd},
+	{name: "busy-leader-and-crashed-follower", run: runBusyLeaderAndCrashedFollower},
 	{name: "short-starvation", run: runShortStarvation},
 	{name: "all-replicas-slow", run: runAllReplicasSlow},
 	{name: "starvation-follows-leader", run: runStarvationFollowsLeader},
@@ -90,6 +91,16 @@ func runStarvedLeaderAndCrashedFollower(s *script, r1, _, r3 *node) {
 	r1.starvedUntil = s.now + time.Hour
 	s.checkHandover(r1, 5*time.Second)
 	r3.start()
+}
+
+// A mild delay causes a handover only once the third replica is back.
+func runBusyLeaderAndCrashedFollower(s *script, r1, _, r3 *node) {
+	r3.crash()
+	s.runInsertsFor(time.Second)
+	r1.reportedDelay = 100 * time.Millisecond
+	s.checkEpochCount(0, func() { s.runInsertsFor(20 * time.Second) })
+	r3.start()
+	s.checkHandover(r1, 20*time.Second)
 }
 
 func runStarvedLeaderAndFollowersWithoutEtcd(s *script, r1, r2, r3 *node) {

@@ -79,16 +79,18 @@ func (g *Group) isFasterFollower(replica int) bool {
 }
 
 // findFasterSuccessor returns a follower that has been faster for slowHandoverDelay and reaches the registry, or -1.
-// It prefers one that reaches both other replicas.
+// It prefers one that reaches both other replicas, and requires that for a mild delay: after the loss of a zone, this
+// replica stays in every quorum, and an election needs a registry that has lost members too.
 func (g *Group) findFasterSuccessor() int {
 	l, now, successor := g.leadership, g.clock.Elapsed, -1
 	delay, needsOwnJournal := slowHandoverDelay, g.isBlockingFollowers()
-	if l.getInsertDelay(g.config.Replica, needsOwnJournal) < minSevereDelay {
+	isMild := l.getInsertDelay(g.config.Replica, needsOwnJournal) < minSevereDelay
+	if isMild {
 		delay = mildHandoverDelay
 	}
 	for replica := range l.followers {
 		progress := &l.followers[replica]
-		if !g.isFasterFollower(replica) {
+		if !g.isFasterFollower(replica) || isMild && progress.report.Unreachable != 0 {
 			progress.fasterSince = 0
 			continue
 		}
