@@ -3,4 +3,55 @@
 ## Questions for separate machines
 
 1. On 120 two-core machines: what holds the rate at 30 million rows/s while the median node is a quarter idle? One machine cannot say, because a byte between its nodes costs almost nothing and no node is slower than another.
-2. On 12 shards of such machines, one of them slowed: which rule for the start of a batch gives the highest rate? On one machine every node is saturated and a round trip is free.
+2. On 12 shards of such machines, one of them slowed: which rule for the start of a batch, and which node for its build, gives the highest rate? On one machine every node is saturated and a round trip is free.
+
+## Method
+
+[The reference drill](../docs/drill.md#on-separate-machines) with a wipe and `--degraded 15s --outage 15s`: 120 storage machines, 5 coordinators and 20 generators, 2 ms apart, with TLS.
+
+| Figure | Source |
+| --- | --- |
+| Phases | `shards` in the drill's JSON. A shard has finished a phase when its three machines have. A generator has when its last backlog insert is acknowledged. |
+| Busy, stolen and idle time; bytes | `/proc/stat`, `/proc/net/dev` and `/proc/diskstats` of every machine, each 2 s |
+| The division of busy time | `process_cpu_seconds_total` and `lodestone_scheduler_slot_seconds_total` of every node, and a CPU profile and `perf record -a` of seven, for 10 s each |
+| What inserts wait for | `lodestone_insert_stage_seconds_total` of every node |
+
+### The limit
+
+These machines' network is a tunnel that runs on their own cores. On three pairs of them, a plain TCP stream of 2 GiB cost 3.0 to 4.8 ns of CPU time for each byte sent, and 4.2 to 5.7 for each byte received.
+A direct, synced write cost 0.11 to 0.23 ns, at over 1.6 GB/s. So CPU time is the only limit, and most of it is the network's.
+
+| For each row | Bytes | ns, at the median costs |
+| --- | --- | ---: |
+| It arrives from its client. | 69 x 1.05, for the retries | 340 |
+| It is sent to three replicas, because the node that receives it is in its shard only once in 40 times. | 3 x 42 | 1,080 |
+| It is written three times, and once more after a merge. | 6 x 42 | 40 |
+| Decoding, hashing, sorting, encoding and three merges, at [their own limits](drain-cpu.md) | | 220 |
+| Sum | | 1,680 |
+
+A shard has 6 cores, 60 million rows of backlog and 50,000 live rows a second. **The limit is 17 s.** It counts no TLS, no query and no log, and requires equal machines that are never idle.
+
+## Before: 7a64445f
+
+Zen 5 machines. All rows were verified.
+
+| | |
+| --- | --- |
+| Time to current; the limit | **73.1 s**; 17 s. That is 4.3 times the limit. |
+| Writes resume: half; 90%; last | 0.5; 0.8; 1.1 s |
+| Replicas in sync | 2.4; 3.2; 3.7 s |
+| Backlog acknowledged, by generator | 70; 71; 71 s |
+| Current | 70.7; 70.8; 73.1 s. The long tail is 2.3 s. The rate also falls from 63 s, as connections finish their shares. |
+| Live insert: median; p99 | 75; 304 ms |
+| Dashboard query | 0.67; 8.2 s |
+| Backlog insert: mean; longest | 0.31; 20 s |
+| Until 71 s, the mean storage machine: computing | 25%. Its slots went to decoding and builds (0.27 cores), merges (0.27) and dashboard scans (0.24). |
+| Sending and receiving | 33%: 28 in the tunnel and the kernel, and 5 in the server's system calls and TLS |
+| On disk | 4% of CPU time, and 1% waiting. The disk was busy for 10% of the time. |
+| Taken by other tenants | 7%, and up to 33% |
+| Idle, because all 1,280 connections wait for an answer | 30%, and from 6 to 40% |
+| Those connections wait for | The start of a batch 27%, two copies on disk 15%, a core to decode 13%, the commit 13%, the build 12%, input 6%, memory 6%, the choice of a replica 3%, a ticket 2% |
+| Why the last was last | Slower machines. All three of shard 8 needed 2.5 to 3 times the mean slot time for the same rows, and were 6 to 8% idle. It held 199 connections on average, and no other shard over 35. One of its replicas was 130 parts behind with its merges. |
+| Coordinators; generators | 50%; 58% idle |
+
+So there are two limits at about the same rate. The slowest shard is saturated, and each connection needs it for every 40th insert. Without it, 1,280 connections with 0.27 s for an insert would reach 44 million rows/s.
