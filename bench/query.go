@@ -81,7 +81,7 @@ func (t *queryTimes) addRun(elapsed, cpu time.Duration) {
 
 // timeQuery runs query on the two systems alternately, and checks every answer. The first run is not timed.
 func (s *systems) timeQuery(ctx context.Context, query benchmarkQuery, threadCount, repeatCount int) (lodestone, clickHouse queryTimes, _ error) {
-	request := client.Request{Query: query.text, Settings: map[string]string{"max_threads": strconv.Itoa(threadCount)}}
+	request := client.Request{Query: query.text, Settings: map[string]string{"max_threads": strconv.Itoa(threadCount), "use_query_condition_cache": "0"}}
 	for run := range repeatCount + 1 {
 		startCPU, _, startError := s.readLodestoneCPU()
 		start := time.Now()

@@ -12,7 +12,7 @@ import (
 func TestDeleteOnThreeShards(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 3)
-	for _, test := range []func(*fixture){checkErasure, checkConditions, checkSubqueries, checkRefusals, checkEqualInserts, checkProjections, checkViews, checkLargeParts} {
+	for _, test := range []func(*fixture){checkErasure, checkConditions, checkSubqueries, checkRefusals, checkEqualInserts, checkProjections, checkViews, checkLargeParts, checkRepeatedAggregation} {
 		test(f)
 	}
 }
@@ -177,4 +177,20 @@ func checkLargeParts(f *fixture) {
 	f.expectResult(digest, expected)
 	f.run("DELETE FROM large WHERE 0 SETTINGS mutations_sync = 2")
 	f.expectResult(digest, expected)
+}
+
+// checkRepeatedAggregation changes the rows of parts whose aggregate states are cached, but not their files.
+func checkRepeatedAggregation(f *fixture) {
+	expectRepeatedly := func(expected string) {
+		for range 3 {
+			f.expectResult("SELECT count(), sum(weight) FROM repeated", expected)
+		}
+	}
+	f.run("CREATE TABLE repeated (id UInt64, weight UInt8) ENGINE = MergeTree ORDER BY id", "SYSTEM STOP MERGES repeated",
+		"INSERT INTO repeated SELECT number, 1 FROM numbers(300000)")
+	expectRepeatedly("300000 300000")
+	f.run("ALTER TABLE repeated DELETE WHERE id < 100000")
+	expectRepeatedly("200000 200000")
+	f.run("ALTER TABLE repeated DROP COLUMN weight", "ALTER TABLE repeated ADD COLUMN weight UInt8 DEFAULT 2")
+	expectRepeatedly("200000 400000")
 }

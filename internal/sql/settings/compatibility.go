@@ -157,7 +157,6 @@ var compatibilityDefinitions = map[string]definition{
 	"use_concurrency_control":                           defineIgnored("Bool", "1"),
 	"use_hedged_requests":                               defineIgnored("Bool", "1"),
 	"use_query_cache":                                   defineIgnored("Bool", "0"),
-	"use_query_condition_cache":                         defineIgnored("Bool", "0"),
 	"use_skip_indexes":                                  defineIgnored("Bool", "1"),
 	"use_uncompressed_cache":                            defineIgnored("Bool", "0"),
 

@@ -57,6 +57,7 @@ type Settings struct {
 	Offset                      uint64
 	AsteriskHasMaterialized     bool
 	UseProjections              bool
+	UsesConditionCache          bool
 	RequiresProjection          bool
 	SessionTimeZone             string // See GetTimeZone.
 	JoinUseNulls                bool

@@ -138,7 +138,7 @@ func (r *fragmentRun) findDeliveredRows(ctx context.Context, snapshot part.Snaps
 	}
 	snapshot.ReleasePartition = nil // The scan for the result needs the files too.
 	steps := slices.DeleteFunc(slices.Clone(r.fragment.Steps), func(step plan.Step) bool { return step.Limit != nil })
-	stream, steps, err := r.openScan(environment, &snapshot, steps)
+	stream, steps, err := r.openScan(environment, &snapshot, steps, nil)
 	if err == nil {
 		stream, err = r.applySteps(environment, stream, steps)
 	}

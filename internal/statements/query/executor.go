@@ -133,6 +133,7 @@ type Executor struct {
 	scheduler         *scheduler.Scheduler
 	leases            leaseTable
 	dictionaries      dictionaryCache
+	units             unitCache
 	// maximumDirectShards is the shard count above which a fragment goes through relays.
 	maximumDirectShards int
 }
@@ -143,7 +144,7 @@ func New(config Config) *Executor {
 	e := &Executor{config: config, memory: operator.NewMemory(nil, "the queries of node "+config.NodeName, limitBytes), timing: defaultTiming}
 	e.memory.SetDisk(config.Disk)
 	e.allTrackedMemory = operator.NewMemory(nil, "", limitBytes/trackedShare)
-	e.scheduler = scheduler.Default
+	e.scheduler, e.units.limitBytes = scheduler.Default, int(limitBytes/unitCacheShare)
 	e.node, _ = config.Topology.FindNode(config.NodeName)
 	e.leases.entries = map[string]*leaseEntry{}
 	e.maximumDirectShards = defaultMaximumDirectShards

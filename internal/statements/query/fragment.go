@@ -144,6 +144,7 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 	var source operator.Stream
 	var snapshot *part.Snapshot
 	var projected *projectedRead
+	var units *unitAggregation
 	var err error
 	waitUntilDurable := func(context.Context) error { return nil }
 	if r.fragment.Exchange != nil {
@@ -170,13 +171,13 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 		if snapshot, err = r.applyRollups(snapshot); err != nil {
 			return nil, err
 		}
-		scanned := snapshot
 		if projected = r.openProjection(snapshot); projected != nil {
 			defer projected.Release()
-			scanned = projected.Uncovered
-		}
-		if source, steps, err = r.openScan(r.environment, scanned, steps); projected != nil {
+			source, steps, err = r.openScan(r.environment, projected.Uncovered, steps, nil)
 			source = r.appendRemainder(source, projected)
+		} else {
+			units = r.newUnitAggregation(snapshot)
+			source, steps, err = r.openScan(r.environment, snapshot, steps, units)
 		}
 	}
 	if err != nil {
@@ -220,6 +221,9 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 		return nil, err
 	}
 	aggregation.MaximumStateBytes = r.fragment.MaximumStateBytes
+	if units != nil {
+		return aggregation, units.addRows(ctx, stream, aggregation)
+	}
 	if err := aggregation.AddRows(ctx, stream); err != nil || projected == nil {
 		return aggregation, err
 	}
@@ -232,8 +236,8 @@ func (r *fragmentRun) applySteps(environment *operator.Environment, source opera
 	return environment.Apply(source, steps)
 }
 
-// openScan returns the scan of snapshot, which includes a leading filter of steps, and the other steps.
-func (r *fragmentRun) openScan(environment *operator.Environment, snapshot *part.Snapshot, steps []plan.Step) (operator.Stream, []plan.Step, error) {
+// openScan returns the scan of snapshot, which includes a leading filter of steps, and the other steps. units can be nil.
+func (r *fragmentRun) openScan(environment *operator.Environment, snapshot *part.Snapshot, steps []plan.Step, units *unitAggregation) (operator.Stream, []plan.Step, error) {
 	r.counters.ComputingCount.Add(1)
 	defer r.counters.ComputingCount.Add(-1)
 	fenceVersion := max(snapshot.Table.FenceVersion, snapshot.Table.ReadFenceVersion)
@@ -254,7 +258,9 @@ func (r *fragmentRun) openScan(environment *operator.Environment, snapshot *part
 			request.Output = append(request.Output, source.Name)
 		}
 	}
-	request.LaterSteps = steps
+	if request.LaterSteps = steps; units != nil {
+		request.Units = units
+	}
 	for request.IsStreamed && len(steps) > 0 && steps[0].Distinct == nil && steps[0].Limit == nil { // Those two take a shared lock.
 		request.Steps, steps = append(request.Steps, steps[0]), steps[1:]
 	}

@@ -113,6 +113,10 @@ func BenchmarkDrainedShard(b *testing.B) {
 	buildPanel := func(panel workload.Panel, now time.Time) func() string {
 		return func() string { return workload.BuildCampaignPanelQuery("events", random.Uint32(), panel, now) }
 	}
+	buildTraffic := func() string {
+		now := drainTime.Add(time.Duration(random.IntN(1000)) * time.Second)
+		return workload.BuildTrafficQuery("events", drainTime.Add(-20*time.Minute-time.Duration(random.IntN(60))*time.Second), now)
+	}
 	for _, shardCount := range []int{1, 40} {
 		c := startCluster(b, shardCount)
 		c.tables["events"], shard.table.ShardCount = shard.table, shardCount
@@ -133,9 +137,10 @@ func BenchmarkDrainedShard(b *testing.B) {
 			{"month", buildPanel(workload.MonthPanel, drainTime)},
 			{"report", func() string { return workload.BuildCampaignQuery("events", drainTime.AddDate(0, 0, -6)) }},
 			{"raw-report", func() string {
-				return workload.BuildCampaignQuery("events", drainTime.AddDate(0, 0, -6)) + " SETTINGS optimize_use_projections = 0"
+				return workload.BuildCampaignQuery("events", drainTime.AddDate(0, 0, -6)) + " SETTINGS optimize_use_projections = 0, use_query_condition_cache = 0"
 			}},
-			{"raw-traffic", func() string { return workload.BuildTrafficQuery("events", drainTime.Add(-20*time.Minute), drainTime) }},
+			{"raw-traffic", func() string { return buildTraffic() + " SETTINGS use_query_condition_cache = 0" }},
+			{"cached-traffic", buildTraffic},
 		} {
 			b.Run(fmt.Sprintf("shards=%d/%s", shardCount, query.name), func(b *testing.B) {
 				b.ReportAllocs()

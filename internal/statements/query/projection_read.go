@@ -73,7 +73,7 @@ func (r *fragmentRun) appendRemainder(uncovered operator.Stream, read *projected
 		if err := r.tryUnboundedRead(ctx, read); err != nil || read.planned.Remainder.Expression == nil {
 			return err
 		}
-		remainder, _, err := r.openScan(r.environment, read.Covered, r.listRemainderSteps(read.planned.Remainder))
+		remainder, _, err := r.openScan(r.environment, read.Covered, r.listRemainderSteps(read.planned.Remainder), nil)
 		if usedCount = 0; err != nil {
 			return err
 		}

@@ -93,25 +93,34 @@ func (e *Environment) NewAggregation(step *plan.Aggregate, fields []column.Field
 
 // AddRows aggregates the rows of input.
 func (a *Aggregation) AddRows(ctx context.Context, input Stream) error {
-	usedIndexes := append(slices.Concat(a.arguments...), a.keyIndexes...)
-	return input.Run(ctx, func() Consumer {
-		table := a.newWorkerTable()
-		a.addWorkerTable(table)
-		var vectors []column.Vector
-		gatherVectors := func(block *column.Block, indexes []int) []column.Vector {
-			vectors = vectors[:0]
-			for _, index := range indexes {
-				vectors = append(vectors, block.Vectors[index])
-			}
-			return vectors
+	return input.Run(ctx, a.NewRowConsumer)
+}
+
+// NewRowConsumer returns what AddRows gives to each worker of its input.
+func (a *Aggregation) NewRowConsumer() Consumer {
+	table := a.newWorkerTable()
+	a.addWorkerTable(table)
+	var vectors []column.Vector
+	gatherVectors := func(block *column.Block, indexes []int) []column.Vector {
+		vectors = vectors[:0]
+		for _, index := range indexes {
+			vectors = append(vectors, block.Vectors[index])
 		}
-		return a.environment.boundCopies(usedIndexes, func(block *column.Block) error {
-			groups := table.insert(gatherVectors(block, a.keyIndexes), block.RowCount)
-			for index, accumulator := range table.accumulators {
-				accumulator.Add(groups, gatherVectors(block, a.arguments[index]))
-			}
-			return a.limitWorkerTable(table)
-		})
+		return vectors
+	}
+	return a.environment.boundCopies(append(slices.Concat(a.arguments...), a.keyIndexes...), func(block *column.Block) error {
+		groups := table.insert(gatherVectors(block, a.keyIndexes), block.RowCount)
+		for index, accumulator := range table.accumulators {
+			accumulator.Add(groups, gatherVectors(block, a.arguments[index]))
+		}
+		return a.limitWorkerTable(table)
+	})
+}
+
+// IsWithin reports whether no worker has more than groupCount groups, or states of more than stateBytes. No input may be running.
+func (a *Aggregation) IsWithin(groupCount, stateBytes int) bool {
+	return !a.isPartitioned.Load() && !slices.ContainsFunc(a.workerTables, func(table *groupTable) bool {
+		return table.getGroupCount() > groupCount || table.getStateBytes() > stateBytes
 	})
 }
 

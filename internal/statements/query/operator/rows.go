@@ -58,6 +58,7 @@ func (e *Environment) applyFilter(input Stream, step plan.Step) (Stream, error) 
 	if err != nil {
 		return Stream{}, err
 	}
+	e.HasNondeterministicStep.CompareAndSwap(false, !program.IsDeterministic())
 	kept := findFields(input.Fields, step.Output)
 	output := input.wrapEvaluating(gatherByIndex(input.Fields, kept), program, func(evaluator *expr.Evaluator, next Consumer) Consumer {
 		var rows []uint32
@@ -81,6 +82,7 @@ func (e *Environment) applyCompute(input Stream, columns []plan.NamedExpression)
 	if err != nil {
 		return Stream{}, err
 	}
+	e.HasNondeterministicStep.CompareAndSwap(false, !program.IsDeterministic())
 	fields := slices.Clone(input.Fields)
 	for index, t := range program.Types() {
 		fields = append(fields, column.Field{Name: columns[index].Name, Type: t})

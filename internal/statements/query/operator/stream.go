@@ -50,6 +50,8 @@ type Environment struct {
 	Data        map[string]plan.Data
 	// RowsBeforeLimit counts the input of the steps with CountsRows.
 	RowsBeforeLimit atomic.Uint64
+	// HasNondeterministicStep is set once Apply has compiled a filter or a computed column that depends on more than the rows and Data.
+	HasNondeterministicStep atomic.Bool
 }
 
 // NewEnvironment returns an environment whose expressions count against memory and stop when ctx ends.

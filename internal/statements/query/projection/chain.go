@@ -40,7 +40,8 @@ type span struct {
 	files      []*part.File // At least one. It is empty and has a row count of 0 if the projection has no group.
 	// referenceCount has one for the cache's chain, and one for each reader.
 	referenceCount int
-	isCorrupt      atomic.Bool // Readers and builds then ignore this span and all later ones.
+	isCorrupt      atomic.Bool   // Readers and builds then ignore this span and all later ones.
+	readCount      atomic.Uint64 // The calls of OpenRead that have included it.
 }
 
 func (s *span) listFilesWithRows() []*part.File {

@@ -30,10 +30,7 @@ const (
 	idleDuration     = 10 * time.Second
 	// maximumSpanRows bounds a span of several parts.
 	maximumSpanRows = 16 << 20
-	// Spans are combined once that multiplies the largest by minimumCombineGain, and removes minimumCombinedSpans or more.
-	minimumCombinedSpans = 8
-	minimumCombineGain   = 4
-	failureBackoff       = 30 * time.Second
+	failureBackoff  = 30 * time.Second
 )
 
 var errIncomplete = errcode.New(errcode.AllReplicasAreStale, "a part awaits a delete, or is unreadable")
@@ -168,7 +165,7 @@ func (s *Store) buildPartition(ctx context.Context, c *cache, snapshot *part.Sna
 		}
 		d.uncovered, isPending = selectFiles(partition, partition.Files[firstIndex:fileCount]), fileCount < len(partition.Files)
 		rows := selectRows(snapshot, []*division{&d}, func(d *division) (*part.Partition, []bool) { return d.uncovered, d.shared.isUncovered })
-		added, err := s.writeSpan(ctx, c, name, rows)
+		added, err := s.writeSpan(ctx, c, name, rows, nil)
 		if err != nil {
 			return false, err
 		}
@@ -176,42 +173,6 @@ func (s *Store) buildPartition(ctx context.Context, c *cache, snapshot *part.Sna
 		s.replaceChain(c, partition.ID, spans)
 	}
 	return isPending, s.combineSpans(ctx, c, partition.ID, spans, isIdle)
-}
-
-// combineSpans replaces the last spans by one, if that is worth its cost. Their states must fit into one file, because
-// combining more would need a sort.
-func (s *Store) combineSpans(ctx context.Context, c *cache, partitionID string, spans []*span, isIdle bool) error {
-	first, totalBytes, largestBytes := len(spans), uint64(0), uint64(0)
-	states := s.newStateSnapshot(c, spans)
-	for index := len(spans) - 1; index >= 0 && len(spans) > 1; index-- {
-		sizeBytes := uint64(1)
-		for _, file := range spans[index].listFilesWithRows() {
-			summary, err := file.Summary()
-			if err != nil {
-				states.ReportCorrupt(file, err)
-				return nil
-			}
-			sizeBytes += summary.UncompressedBytes
-		}
-		if totalBytes, largestBytes = totalBytes+sizeBytes, max(largestBytes, sizeBytes); totalBytes > uint64(s.config.FileBytes/2) {
-			break
-		}
-		if count := len(spans) - index; isIdle && count > 1 && 4*totalBytes >= 5*largestBytes || count >= minimumCombinedSpans && totalBytes >= minimumCombineGain*largestBytes {
-			first = index
-		}
-	}
-	if first == len(spans) {
-		return nil
-	}
-	states.Partitions = []*part.Partition{{ID: partitionID}}
-	for _, source := range spans[first:] {
-		states.Partitions[0].Files = append(states.Partitions[0].Files, source.listFilesWithRows()...)
-	}
-	combined, err := s.writeSpan(ctx, c, fileName{partitionID: partitionID, start: spans[first].start, end: spans[len(spans)-1].end}, states)
-	if err == nil {
-		s.replaceChain(c, partitionID, append(spans[:first:first], combined))
-	}
-	return err
 }
 
 // Status describes the cache of one projection on this node.

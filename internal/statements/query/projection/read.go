@@ -156,6 +156,9 @@ func (s *Store) OpenRead(projectionID string, snapshot *part.Snapshot) *Read {
 		acquired := s.acquireChain(c, partition.ID)
 		spans, divisions = append(spans, acquired.spans...), append(divisions, acquired.divide(c.projection.StateTable, snapshot, partition))
 	}
+	for _, acquired := range spans {
+		acquired.readCount.Add(1)
+	}
 	read := &Read{
 		States:    s.newStateSnapshot(c, spans),
 		Covered:   selectRows(snapshot, divisions, func(d *division) (*part.Partition, []bool) { return d.covered, d.shared.isCovered }),

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -72,12 +73,14 @@ func (p *testPartition) storePart(data []byte, rowCount, digest uint64) *part.Fi
 	return p.partCache.NewIdentifiedFile(path, rowCount, "all", digest)
 }
 
-func (p *testPartition) insertRows() {
-	// Few distinct row counts make prefixes of different histories differ only in their digests.
-	insert := part.Insert{RowCount: 10 << p.random.IntN(2), AttemptIDSum: p.random.Uint64()}
+// insertRows has few distinct row counts, which make prefixes of different histories differ only in their digests.
+func (p *testPartition) insertRows() { p.insertRandomRows(10<<p.random.IntN(2), 30) }
+
+func (p *testPartition) insertRandomRows(rowCount, keyCount uint64) {
+	insert := part.Insert{RowCount: rowCount, AttemptIDSum: p.random.Uint64()}
 	keys, values := &column.Fixed[uint64]{}, &column.Fixed[uint64]{}
 	for range insert.RowCount {
-		keys.Values, values.Values = append(keys.Values, p.random.Uint64N(30)), append(values.Values, p.random.Uint64())
+		keys.Values, values.Values = append(keys.Values, p.random.Uint64N(keyCount)), append(values.Values, p.random.Uint64())
 	}
 	block := &column.Block{RowCount: keys.Len(), Vectors: []column.Vector{keys, values}}
 	data, err := part.Build(nil, part.Identity{Table: p.table, PartitionID: "all", Inserts: []part.Insert{insert}}, block)
@@ -93,7 +96,8 @@ func (p *testPartition) mergeParts(start, end int) {
 }
 
 // sumByKey takes snapshots of the table or of the states, whose columns are alike.
-func (p *testPartition) sumByKey(snapshots ...*part.Snapshot) (sums [30]uint64) {
+func (p *testPartition) sumByKey(snapshots ...*part.Snapshot) map[uint64]uint64 {
+	sums := map[uint64]uint64{}
 	for _, snapshot := range snapshots {
 		request := scan.Request{Snapshot: snapshot, Counters: &scan.Counters{}}
 		for _, stored := range snapshot.Table.Columns {
@@ -115,7 +119,7 @@ func (p *testPartition) sumByKey(snapshots ...*part.Snapshot) (sums [30]uint64) 
 func (p *testPartition) checkRead(snapshot *part.Snapshot, read *Read) {
 	p.t.Helper()
 	defer read.Release()
-	if p.sumByKey(read.States, read.Uncovered) != p.sumByKey(snapshot) || p.sumByKey(read.States) != p.sumByKey(read.Covered) {
+	if !maps.Equal(p.sumByKey(read.States, read.Uncovered), p.sumByKey(snapshot)) || !maps.Equal(p.sumByKey(read.States), p.sumByKey(read.Covered)) {
 		p.t.Fatal("the states and the uncovered rows do not add up to the snapshot")
 	}
 }
@@ -180,4 +184,36 @@ func TestSmallSpansAreCombined(t *testing.T) {
 	if status := p.store.GetStatus(projection.ID, p.getSnapshot()); status.FileCount > 3 || status.GroupCount > 90 {
 		t.Errorf("status %+v after 200 builds of 30 groups", status)
 	}
+}
+
+func TestLargeSpansAreCombinedAfterReads(t *testing.T) {
+	p := newTestPartition(t, 1)
+	p.store.config.FileBytes = 1 << 20
+	projection := plan.ListProjections(p.table)[0]
+	listSpans := func() []*span {
+		require.NoError(t, p.store.Materialize(t.Context(), projection))
+		return p.store.caches[projection.ID].chains["all"].spans
+	}
+	for range 5 {
+		p.insertRandomRows(18_000, 100_000)
+		listSpans()
+	}
+	if spanCount := len(listSpans()); spanCount != 5 {
+		t.Fatalf("%d spans without reads, expected 5", spanCount)
+	}
+	for range 100 {
+		p.store.OpenRead(projection.ID, p.getSnapshot()).Release()
+	}
+	spans := listSpans()
+	if len(spans) != 1 || len(spans[0].files) < 4 {
+		t.Fatalf("%d spans, the first of %d files; expected one of at least 4", len(spans), len(spans[0].files))
+	}
+	ranges := part.NewPartition("all", spans[0].files).GetFileRanges(1)
+	minimums, maximums := column.GetValues[uint64](ranges.Minimum), column.GetValues[uint64](ranges.Maximum)
+	for index, minimum := range minimums[1:] {
+		if minimum <= maximums[index] {
+			t.Errorf("the files have the keys from %v to %v, expected disjoint ranges", minimums, maximums)
+		}
+	}
+	p.checkRead(p.getSnapshot(), p.store.OpenRead(projection.ID, p.getSnapshot()))
 }

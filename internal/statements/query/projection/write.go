@@ -14,6 +14,8 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/hashtable"
 	"lodestone.example/lodestone.git/internal/foundation/scheduler"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/aggregate"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
@@ -39,8 +41,9 @@ type spanWriter struct {
 	rowCounts []uint64 // Of the files that have been written.
 }
 
-// writeSpan returns a span without references. input has rows of the table, or states of the projection.
-func (s *Store) writeSpan(ctx context.Context, c *cache, name fileName, input *part.Snapshot) (*span, error) {
+// writeSpan returns a span without references. input has rows of the table, or states of the projection. For states,
+// boundaries can have ascending values of findRangeKey, at each of which a new file begins.
+func (s *Store) writeSpan(ctx context.Context, c *cache, name fileName, input *part.Snapshot, boundaries column.Vector) (*span, error) {
 	name.buildID = max(rand.Uint64(), 1)
 	w := &spanWriter{Store: s, cache: c, name: name, hasStates: input.Table == c.projection.StateTable}
 	w.worker = scheduler.Default.NewTask(s.class, time.Now()).NewWorker()
@@ -50,10 +53,19 @@ func (s *Store) writeSpan(ctx context.Context, c *cache, name fileName, input *p
 		if err := s.config.FS.MkdirAll(c.directory, durable.DirectoryMode); err != nil { // An operator can have deleted it.
 			return err
 		}
-		if err := w.addInput(ctx, input); err != nil || !w.hasInput && w.rowCounts != nil {
-			return err
+		for index := 0; index == 0 || boundaries != nil && index <= boundaries.Len(); index++ {
+			err := w.addInput(ctx, input, boundaries, index)
+			if err == nil && w.hasInput {
+				err = w.writeFile()
+			}
+			if err != nil {
+				return err
+			}
 		}
-		return w.writeFile()
+		if w.rowCounts == nil {
+			return w.writeFile()
+		}
+		return nil
 	})
 	result := &span{start: name.start, end: name.end, referenceCount: 1}
 	for index, rowCount := range w.rowCounts {
@@ -93,8 +105,22 @@ func (w *spanWriter) resetGroups() {
 	})
 }
 
-// addInput uses one thread, which aggregates several times the rows that a node can insert.
-func (w *spanWriter) addInput(ctx context.Context, input *part.Snapshot) error {
+// selectKeyRange returns the filter for the keys that are below boundary rangeIndex, and not below the previous one.
+func selectKeyRange(environment *operator.Environment, key *schema.Column, boundaries column.Vector, rangeIndex int) sql.Expression {
+	var conditions []sql.Expression
+	for offset, comparison := range []string{"greaterOrEquals", "less"} {
+		if row, name := rangeIndex-1+offset, comparison+" boundary"; row >= 0 && row < boundaries.Len() {
+			value := &column.Block{RowCount: 1, Vectors: []column.Vector{column.Repeat(boundaries, row, 1)}}
+			environment.AddData(name, plan.Data{Kind: plan.ConstantData, Fields: []column.Field{{Type: key.Type}}, Block: value})
+			conditions = append(conditions, sql.NewCall(comparison, sql.NewIdentifier(key.Name), sql.NewIdentifier(name)))
+		}
+	}
+	return plan.JoinConjunction(conditions)
+}
+
+// addInput adds one key range of input, or all of it if boundaries is nil. It uses one thread, which aggregates several times the rows
+// that a node can insert.
+func (w *spanWriter) addInput(ctx context.Context, input *part.Snapshot, boundaries column.Vector, rangeIndex int) error {
 	projection := w.cache.projection
 	environment := operator.NewEnvironment(ctx, 1, operator.NewMemory(nil, "the build of a projection", scanLimitBytes), expr.Options{})
 	request := scan.Request{Snapshot: input, Columns: projection.Source.Columns, Counters: &scan.Counters{}}
@@ -108,6 +134,9 @@ func (w *spanWriter) addInput(ctx context.Context, input *part.Snapshot) error {
 			request.Columns = append(request.Columns, plan.SourceColumn{Field: column.Field{Name: stored.Name, Type: stored.Type}, ID: stored.ID})
 			names = append(names, stored.Name)
 		}
+	}
+	if boundaries != nil {
+		request.Filter = selectKeyRange(environment, findRangeKey(input.Table), boundaries, rangeIndex)
 	}
 	request.Output = column.MapSlice(request.Columns, func(c plan.SourceColumn) string { return c.Name })
 	stream, err := scan.NewStream(environment, request)

@@ -21,8 +21,9 @@ type condition struct {
 	// interval, if not nil, holds the values of the only input for which the condition is true. It is then compiled on first use.
 	interval   *cast.Limits
 	getProgram func() (*expr.Program, error)
-	inputs     []int        // Indexes of Request.Columns.
-	reads      []columnRead // For each of inputs.
+	describe   func() string // See describeCondition.
+	inputs     []int         // Indexes of Request.Columns.
+	reads      []columnRead  // For each of inputs.
 	// isSimple says that the condition cannot fail and reads no long strings, so it can be evaluated earlier
 	// than it is written.
 	isSimple bool
@@ -44,6 +45,7 @@ func (s *scanner) compileConditions() error {
 		if err != nil {
 			return err
 		}
+		c.describe = sync.OnceValue(func() string { return s.describeCondition(&c) })
 		s.conditions = append(s.conditions, c)
 	}
 	slices.SortStableFunc(s.conditions, func(a, b condition) int { return compareTrueFirst(a.isSimple, b.isSimple) })

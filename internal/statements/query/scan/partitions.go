@@ -97,6 +97,9 @@ func (w *worker) selectFiles(partition *part.Partition, undecided conditionSet) 
 func (s *scanner) finishTask(finished task, subtasks []task) {
 	for index := range subtasks {
 		subtasks[index].partition, subtasks[index].isInsertSelected = finished.partition, finished.isInsertSelected
+		if finished.file != nil {
+			subtasks[index].label = finished.label
+		}
 	}
 	if finished.partition.pendingTaskCount.Add(int64(len(subtasks)-1)) == 0 {
 		s.releasePartition(finished.partition.index)

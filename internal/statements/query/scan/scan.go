@@ -71,6 +71,8 @@ type Request struct {
 	Steps []plan.Step
 	// LaterSteps, which are optional and begin with Steps, are the only consumer of Output. The scan then omits the content of strings that they only measure.
 	LaterSteps []plan.Step
+	// Units is optional. It needs a Snapshot without SelectInserts, and a consumer that does not depend on the order of the rows.
+	Units UnitHandler
 }
 
 // scanner is the state that the workers of a scan share.

@@ -25,6 +25,7 @@ type task struct {
 	deletes *part.RowFilter
 	// undecided holds the conditions that the statistics have not proved true.
 	undecided conditionSet
+	label     int // See UnitHandler.
 }
 
 // taskStack hands tasks to workers. Its order makes a single worker read a part from start to end.

@@ -31,6 +31,7 @@ type worker struct {
 	newConsumer func() operator.Consumer
 	consumer    operator.Consumer // Nil until the first block, so that an idle worker allocates no state downstream.
 	subtasks    []task
+	label       int               // That of the present task.
 	slot        *scheduler.Worker // Nil if the scan needs none.
 
 	analyzers  []*expr.RangeAnalyzer // For each condition. Nil until used, like evaluators.
@@ -88,6 +89,7 @@ func (w *worker) runTask(ctx context.Context, next *task) error {
 		}
 	}
 	t := *next
+	w.label = t.label
 	switch {
 	case t.file == nil:
 		return w.splitPartition(t)
@@ -107,9 +109,7 @@ func (w *worker) runTask(ctx context.Context, next *task) error {
 
 func (w *worker) splitPartition(t task) error {
 	selected, err := w.selectFiles(t.partition.Partition, t.undecided)
-	for _, file := range selected {
-		w.subtasks = append(w.subtasks, task{file: t.partition.Files[file.index], undecided: file.undecided})
-	}
+	w.addFileTasks(t.partition.Files, selected)
 	if w.cutoff != nil && w.cutoff.Key.Descending {
 		slices.Reverse(w.subtasks) // Newer parts tend to hold greater values.
 	}
@@ -176,7 +176,9 @@ func (w *worker) emit(block *column.Block) error {
 func (w *worker) createConsumer() {
 	w.startMutex.Lock()
 	defer w.startMutex.Unlock()
-	w.startingWorker = w
+	if w.startingWorker = w; w.Units != nil {
+		w.Units.BindLabel(&w.label)
+	}
 	w.consumer = w.newConsumer()
 }
 

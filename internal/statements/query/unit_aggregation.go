@@ -1,0 +1,188 @@
+package query
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+	"sync"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
+	"lodestone.example/lodestone.git/internal/statements/query/scan"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// A dashboard repeats its queries, and most parts have not changed in between. The first run of an aggregation records that it has few
+// groups. The second aggregates each scan.Unit apart and caches its states, and later runs read only the other units.
+
+const (
+	// The limits of an aggregation whose states are cached.
+	maximumUnitGroups     = 2048
+	maximumUnitStateBytes = 256 << 10
+	// maximumNewUnits bounds the memory that one fragment spends on filling the cache.
+	maximumNewUnits = 64
+)
+
+// unitAggregation is the use of the unitCache by one fragment. It implements scan.UnitHandler.
+type unitAggregation struct {
+	run   *fragmentRun
+	table *schema.Table
+	// getPlan returns the encoding of what determines the states of given rows, or nil if that includes more than the plan.
+	getPlan   func() []byte
+	nextLabel *int
+
+	mutex      sync.Mutex // Guards the fields below while the scan runs.
+	isRepeated map[unitKey]bool
+	found      []*unitStates
+	// added has the unit with label i+1 at index i.
+	added []addedUnit
+}
+
+type addedUnit struct {
+	key         unitKey
+	files       []*part.File
+	aggregation *operator.Aggregation // Nil until the unit has a row.
+}
+
+// The options are constant and valid.
+var planEncoder, _ = cbor.EncOptions{TextMarshaler: cbor.TextMarshalerTextString}.EncMode()
+
+// newUnitAggregation returns nil unless the fragment can use the cache. With one thread, a query can rely on the order of the rows.
+func (r *fragmentRun) newUnitAggregation(snapshot *part.Snapshot) *unitAggregation {
+	steps, options := r.fragment.Steps, &r.fragment.Session.Settings
+	rowSteps, aggregate := splitAggregate(steps)
+	if aggregate == nil || !options.UsesConditionCache || options.MaxThreads == 1 || snapshot.SelectInserts != nil ||
+		slices.ContainsFunc(rowSteps, func(step plan.Step) bool { return step.Filter == nil && step.Compute == nil || step.CountsRows }) {
+		return nil
+	}
+	// The scan applies a leading filter, and describes what each unit needs of it.
+	var filterOutput []string
+	if steps[0].Filter != nil {
+		filterOutput, steps = steps[0].Output, steps[1:]
+	}
+	return &unitAggregation{run: r, table: snapshot.Table, isRepeated: map[unitKey]bool{}, getPlan: sync.OnceValue(func() []byte {
+		if r.environment.HasNondeterministicStep.Load() || slices.ContainsFunc(steps, r.usesData) {
+			return nil
+		}
+		encoded, err := planEncoder.Marshal([]any{r.fragment.Source.Columns, filterOutput, steps})
+		if err != nil {
+			return nil
+		}
+		return slices.Clip(encoded)
+	})}
+}
+
+func (r *fragmentRun) usesData(step plan.Step) bool {
+	return slices.ContainsFunc(step.ListUsedNames(), func(name string) bool {
+		_, isData := r.environment.Data[name]
+		return isData
+	})
+}
+
+// OpenUnit implements scan.UnitHandler.
+func (u *unitAggregation) OpenUnit(unit scan.Unit) (label int, isSkipped bool) {
+	encodedPlan, cache := u.getPlan(), &u.run.executor.units
+	if encodedPlan == nil {
+		return 0, false
+	}
+	key := unitKey{table: u.table, digest: sha256.Sum256(append(encodedPlan, unit.Conditions...))}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	isRepeated, isKnown := u.isRepeated[key]
+	if !isKnown {
+		isRepeated = cache.find(key) != nil
+		u.isRepeated[key] = isRepeated
+	}
+	key.firstFile = unit.Files[0]
+	if entry := cache.find(key); entry != nil && slices.Equal(entry.files, unit.Files) {
+		u.found = append(u.found, entry)
+		return 0, true
+	}
+	if !isRepeated || len(u.added) == maximumNewUnits {
+		return 0, false
+	}
+	u.added = append(u.added, addedUnit{key: key, files: unit.Files})
+	return len(u.added), false
+}
+
+// BindLabel implements scan.UnitHandler.
+func (u *unitAggregation) BindLabel(label *int) { u.nextLabel = label }
+
+// addRows is total.AddRows for the rows of a scan that has u as its handler.
+func (u *unitAggregation) addRows(ctx context.Context, rows operator.Stream, total *operator.Aggregation) error {
+	if err := rows.Run(ctx, func() operator.Consumer { return u.newConsumer(rows.Fields, total) }); err != nil {
+		return err
+	}
+	cache := &u.run.executor.units
+	for _, entry := range u.found {
+		if err := operator.EmitBlock(ctx, entry.states, total.MergeStates); err != nil {
+			return err
+		}
+	}
+	for _, unit := range u.added {
+		states, err := moveUnitStates(ctx, unit.aggregation, total)
+		if err != nil {
+			return err
+		} else if states != nil {
+			cache.store(unit.key, &unitStates{unit.files, states})
+		}
+	}
+	isSmall := total.IsWithin(maximumUnitGroups, maximumUnitStateBytes)
+	for key, isRepeated := range u.isRepeated {
+		if !isSmall {
+			cache.remove(key)
+		} else if !isRepeated {
+			cache.store(key, &unitStates{})
+		}
+	}
+	return nil
+}
+
+// newConsumer returns the consumer of one worker, which passes each block to the aggregation of its label.
+func (u *unitAggregation) newConsumer(fields []column.Field, total *operator.Aggregation) operator.Consumer {
+	label, consumers := u.nextLabel, make([]operator.Consumer, 1+maximumNewUnits)
+	return func(block *column.Block) error {
+		if consumers[*label] == nil {
+			aggregation, err := u.openAggregation(*label, fields, total)
+			if err != nil {
+				return err
+			}
+			consumers[*label] = aggregation.NewRowConsumer()
+		}
+		return consumers[*label](block)
+	}
+}
+
+func (u *unitAggregation) openAggregation(label int, fields []column.Field, total *operator.Aggregation) (_ *operator.Aggregation, err error) {
+	if label == 0 {
+		return total, nil
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	unit := &u.added[label-1]
+	if _, step := splitAggregate(u.run.fragment.Steps); unit.aggregation == nil {
+		unit.aggregation, err = u.run.environment.NewAggregation(step, fields)
+	}
+	return unit.aggregation, err
+}
+
+// moveUnitStates merges source, which can be nil, into total. It returns a copy of the states, or nil if they are too large to cache.
+func moveUnitStates(ctx context.Context, source, total *operator.Aggregation) (*column.Block, error) {
+	states := column.NewBlock(total.StateFields)
+	if source == nil {
+		return states, nil
+	}
+	if !source.IsWithin(maximumUnitGroups, maximumUnitStateBytes) {
+		states = nil
+	}
+	return states, source.NewStateStream().RunSerial(ctx, func(block *column.Block) error {
+		if states != nil {
+			states.AppendRange(block, 0, block.RowCount)
+		}
+		return total.MergeStates(block)
+	})
+}

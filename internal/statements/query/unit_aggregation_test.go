@@ -1,0 +1,90 @@
+package query
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// startUnitCluster returns the replica that has each of 3 partitions in 3 parts. Those of the last two are small.
+func startUnitCluster(t *testing.T) *testNode {
+	c := startCluster(t, 1)
+	c.createTable("CREATE TABLE timed ENGINE = MergeTree PARTITION BY day ORDER BY (key) AS " +
+		"SELECT toUInt8(number >= 240000) + toUInt8(number >= 320000) AS day, toUInt32(number) AS time, number % 7 AS key, toString(number % 3) AS kind FROM numbers(400000)")
+	return c.nodes["s1r3"]
+}
+
+// runWithAndWithoutCache returns the rows that the query reads with the cache.
+func (n *testNode) runWithAndWithoutCache(text string) uint64 {
+	t := n.cluster.t
+	t.Helper()
+	actual, statistics, err := n.runFormatted(text, "TSV")
+	require.NoError(t, err)
+	expected, _, err := n.runFormatted(text+" SETTINGS use_query_condition_cache = 0", "TSV")
+	if require.NoError(t, err); actual != expected {
+		t.Fatalf("%s: result %q, expected %q", text, actual, expected)
+	}
+	return statistics.ReadRows
+}
+
+func TestRepeatedAggregationReadsOnlyChangedUnits(t *testing.T) {
+	t.Parallel()
+	node := startUnitCluster(t)
+	run := func(from, to int) uint64 {
+		return node.runWithAndWithoutCache(fmt.Sprintf("SELECT intDiv(time, 50000) AS period, count(), sum(time), uniqExact(key), uniqHLL12(time), max(kind) FROM timed "+
+			"WHERE time >= %d AND time <= %d AND kind != '1' GROUP BY period ORDER BY period", from, to))
+	}
+	run(1000, 500_000)
+	run(2000, 500_001)
+	if readRows := run(3000, 500_002); readRows == 0 || readRows > 80_001 {
+		t.Errorf("the third run has read %d rows, expected only those of the part that its range divides", readRows)
+	}
+	for _, bounds := range [][2]int{{0, 400_000}, {90_000, 330_000}, {90_000, 330_000}, {90_000, 330_000}, {250_000, 330_001}, {0, 10}} {
+		run(bounds[0], bounds[1])
+	}
+	partitions := node.partitions[node.cluster.tables["timed"].UUID]
+	for index, partition := range partitions {
+		partitions[index] = part.NewPartition(partition.ID, slices.Delete(slices.Clone(partition.Files), 1, 2))
+		run(0, 400_000)
+	}
+}
+
+func TestCachedStatesDependOnWholeQuery(t *testing.T) {
+	t.Parallel()
+	node := startUnitCluster(t)
+	for _, pattern := range []string{
+		"SELECT sum(time + %d) FROM timed",
+		"SELECT count() FROM timed WHERE key = %d",
+		"SELECT count() FROM timed WHERE key * 2 > %d",
+		"SELECT sum(time) FROM timed WHERE key = 100 * %d",
+		"SELECT quantileExact(0.%d)(key) FROM timed",
+		"SELECT sum(time) FROM timed WHERE key IN (SELECT number FROM numbers(%d))",
+		"SELECT sum(time) FROM timed WHERE key = (SELECT max(number) FROM numbers(%d))",
+		"SELECT sum(time * (SELECT count() FROM numbers(%d))) FROM timed",
+		"SELECT sum(time) FROM (SELECT time FROM timed WHERE key > 0) WHERE time %% 5 = %d",
+		"SELECT count(), sum(rows) FROM (SELECT count() AS rows FROM timed GROUP BY intDiv(time, %d))",
+	} {
+		for _, number := range []int{2, 2, 2, 3, 3, 3, 2} {
+			node.runWithAndWithoutCache(fmt.Sprintf(pattern, number))
+		}
+	}
+}
+
+func TestNondeterministicAggregationIsNotCached(t *testing.T) {
+	t.Parallel()
+	node := startUnitCluster(t)
+	for _, text := range []string{
+		"SELECT sum(time + rand()) FROM timed", "SELECT max(now() - time) FROM timed", "SELECT count() FROM timed WHERE (time + rand()) % 2 = 0",
+		"SELECT max(concat(kind, currentUser())) FROM timed", "SELECT any(kind) FROM timed SETTINGS max_threads = 1",
+	} {
+		for range 3 {
+			_, statistics, err := node.runFormatted(text, "TSV")
+			if require.NoError(t, err); statistics.ReadRows != 400_000 {
+				t.Errorf("%s has read %d rows, expected all 400000", text, statistics.ReadRows)
+			}
+		}
+	}
+}

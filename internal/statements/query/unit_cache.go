@@ -1,0 +1,81 @@
+package query
+
+import (
+	"crypto/sha256"
+	"sync"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// unitCacheShare is the size of a unitCache, as a divisor of the memory of queries.
+const unitCacheShare = 32
+
+// unitKey identifies an aggregation of a scan.Unit. The table's definition determines the deletes and the defaults. It and the files are
+// immutable, so no entry needs an invalidation.
+type unitKey struct {
+	table     *schema.Table
+	digest    [sha256.Size]byte // Of the steps and the conditions.
+	firstFile *part.File        // If it is nil, the entry only records that such an aggregation has had few groups.
+}
+
+// unitStates is immutable.
+type unitStates struct {
+	files  []*part.File
+	states *column.Block
+}
+
+func (u *unitStates) measureBytes() int {
+	const entryBytes, fileBytes = 512, 256 // It keeps the handle of a removed file in memory.
+	sizeBytes := entryBytes + fileBytes*len(u.files)
+	if u.states != nil {
+		for _, vector := range u.states.Vectors {
+			sizeBytes += column.MeasureCapacity(vector)
+		}
+	}
+	return sizeBytes
+}
+
+// unitCache keeps the entries that were used last. It is safe for concurrent use.
+type unitCache struct {
+	limitBytes int
+
+	mutex sync.Mutex
+	// recent replaces older when it has half of limitBytes.
+	recent, older map[unitKey]*unitStates
+	recentBytes   int
+}
+
+// find returns nil if the cache lacks key.
+func (c *unitCache) find(key unitKey) *unitStates {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry := c.recent[key]
+	if entry == nil {
+		if entry = c.older[key]; entry != nil {
+			c.storeLocked(key, entry)
+		}
+	}
+	return entry
+}
+
+func (c *unitCache) store(key unitKey, entry *unitStates) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.storeLocked(key, entry)
+}
+
+func (c *unitCache) storeLocked(key unitKey, entry *unitStates) {
+	if c.recentBytes += entry.measureBytes(); c.recent == nil || c.recentBytes > c.limitBytes/2 {
+		c.older, c.recent, c.recentBytes = c.recent, map[unitKey]*unitStates{}, entry.measureBytes()
+	}
+	c.recent[key] = entry
+}
+
+func (c *unitCache) remove(key unitKey) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.recent, key)
+	delete(c.older, key)
+}
