@@ -33,7 +33,10 @@ func resolveHyperLogLog(defaultPrecision uint8) func(call) (*Function, error) {
 			h := &hyperLogLogs{precision: precision}
 			h.algorithm = h
 			return h
-		}, newStateBuilder: func() StateBuilder { return &hashLog{buildStates: (&hyperLogLogs{precision: precision}).buildStates} }}, nil
+		}, newStateBuilder: func() StateBuilder {
+			h, states := &hyperLogLogs{precision: precision}, column.NewStrings()
+			return &hashLog{buildStates: func(hashes []uint64, ends []uint32) column.Vector { return h.buildStates(states, hashes, ends) }}
+		}}, nil
 	}
 }
 
@@ -145,11 +148,11 @@ func (h *hyperLogLogs) encodeCompacted(buffer []byte, sketch *hyperLogLog) []byt
 
 func (h *hyperLogLogs) getPackedBytes() int { return 3 << (h.precision - 2) }
 
-// buildStates implements hashLog.buildStates.
-func (h *hyperLogLogs) buildStates(hashes []uint64, ends []uint32) column.Vector {
+// buildStates implements hashLog.buildStates. It overwrites states.
+func (h *hyperLogLogs) buildStates(states *column.Strings, hashes []uint64, ends []uint32) column.Vector {
 	defer h.deduplicator.release()
-	states, registers, start := column.NewStrings(), make([]uint8, 1<<h.precision), uint32(0)
-	states.Data = column.Grow(states.Data, 2*len(hashes)+3*len(ends))
+	registers, start := make([]uint8, 1<<h.precision), uint32(0)
+	states.Truncate(0)
 	for _, end := range ends {
 		// A prefix usually shows that a large group needs registers, which ignore duplicates.
 		group, prefixCount := hashes[start:end], min(int(end-start), 2*h.getExactLimit())

@@ -17,10 +17,14 @@ type StateBuilder interface {
 	SizeBytes() int
 }
 
-// NewStateBuilder returns a builder whose GatherStates must be called once, for all groups. It can be faster than an
-// accumulator, but its size can follow the rows and not the states.
-func (f *Function) NewStateBuilder() StateBuilder {
-	if f.newStateBuilder != nil {
+// ResetStateBuilder returns an empty builder whose GatherStates must be called once, for all groups. It can be faster than an
+// accumulator, but its size can follow the rows and not the states. previous is nil, or an earlier result whose states have been
+// gathered, and are no longer used.
+func (f *Function) ResetStateBuilder(previous StateBuilder) StateBuilder {
+	switch _, isLog := previous.(*hashLog); {
+	case isLog:
+		return previous
+	case f.newStateBuilder != nil:
 		return f.newStateBuilder()
 	}
 	return f.NewAccumulator()
@@ -32,6 +36,7 @@ type hashLog struct {
 	groupCount int
 	chunks     []*hashChunk
 	hasher     hashtable.Hasher
+	sorted     []uint64 // A buffer. Fresh memory would cost a page fault for every 512 rows.
 	// buildStates returns a state for each of ends, which divide hashes into groups. It can modify hashes.
 	buildStates func(hashes []uint64, ends []uint32) column.Vector
 }
@@ -71,7 +76,8 @@ func (l *hashLog) GatherStates(ids []uint32) column.Vector {
 	for _, id := range ids {
 		positions[id], totalCount = totalCount, totalCount+positions[id]
 	}
-	sorted := make([]uint64, totalCount)
+	l.sorted = column.Resize(l.sorted, int(totalCount))
+	sorted := l.sorted
 	for _, chunk := range l.chunks {
 		for row, id := range chunk.ids[:chunk.count] {
 			sorted[positions[id]] = chunk.hashes[row]
@@ -80,7 +86,7 @@ func (l *hashLog) GatherStates(ids []uint32) column.Vector {
 		chunk.count = 0
 		hashChunks.Put(chunk)
 	}
-	l.chunks = nil
+	l.chunks, l.groupCount = nil, 0
 	return l.buildStates(sorted, column.GatherValues(nil, positions, ids))
 }
 

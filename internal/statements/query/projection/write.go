@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lodestone.example/lodestone.git/internal/foundation/bufferstack"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/hashtable"
@@ -30,22 +31,33 @@ const scanLimitBytes = 256 << 20
 // spanWriter aggregates the input of one span, and writes a file whenever the states reach Config.FileBytes.
 type spanWriter struct {
 	*Store
-	cache     *cache
-	worker    *scheduler.Worker
-	name      fileName
-	keys      *hashtable.Table
-	builders  []aggregate.StateBuilder // They are accumulators if hasStates.
-	hasStates bool                     // The input has states, not rows of the table.
-	buffer    []byte
+	cache    *cache
+	worker   *scheduler.Worker
+	name     fileName
+	keys     *hashtable.Table
+	builders []aggregate.StateBuilder // They are accumulators if hasStates.
+	*spanBuffers
+	hasStates bool     // The input has states, not rows of the table.
 	hasInput  bool     // Since the last file.
 	rowCounts []uint64 // Of the files that have been written.
 }
+
+// spanBuffers is the memory that the next span reuses.
+type spanBuffers struct {
+	buffer []byte
+	// rowBuilders are those that were last used for rows of projection.
+	projection  *plan.Projection
+	rowBuilders []aggregate.StateBuilder
+}
+
+var idleSpanBuffers = bufferstack.Stack[spanBuffers]{IdleTimeout: 5 * roundInterval}
 
 // writeSpan returns a span without references. input has rows of the table, or states of the projection. For states,
 // boundaries can have ascending values of findRangeKey, at each of which a new file begins.
 func (s *Store) writeSpan(ctx context.Context, c *cache, name fileName, input *part.Snapshot, boundaries column.Vector) (*span, error) {
 	name.buildID = max(rand.Uint64(), 1)
 	w := &spanWriter{Store: s, cache: c, name: name, hasStates: input.Table == c.projection.StateTable}
+	w.spanBuffers = idleSpanBuffers.Get()
 	w.worker = scheduler.Default.NewTask(s.class, time.Now()).NewWorker()
 	defer w.worker.Release()
 	w.resetGroups()
@@ -83,6 +95,7 @@ func (s *Store) writeSpan(ctx context.Context, c *cache, name fileName, input *p
 		return nil, err
 	}
 	result.referenceCount = 0
+	idleSpanBuffers.Put(w.spanBuffers) // After an error, its builders can have rows.
 	return result, nil
 }
 
@@ -97,12 +110,17 @@ func (w *spanWriter) resetGroups() {
 		keyTypes = append(keyTypes, key.Type)
 	}
 	w.keys, w.hasInput = hashtable.New(keyTypes), false
-	w.builders = column.MapSlice(projection.Functions, func(f *aggregate.Function) aggregate.StateBuilder {
-		if w.hasStates {
-			return f.NewAccumulator()
-		}
-		return f.NewStateBuilder()
-	})
+	if w.hasStates {
+		w.builders = column.MapSlice(projection.Functions, func(f *aggregate.Function) aggregate.StateBuilder { return f.NewAccumulator() })
+		return
+	}
+	if w.projection != projection {
+		w.projection, w.rowBuilders = projection, make([]aggregate.StateBuilder, len(projection.Functions))
+	}
+	for index, function := range projection.Functions {
+		w.rowBuilders[index] = function.ResetStateBuilder(w.rowBuilders[index])
+	}
+	w.builders = w.rowBuilders
 }
 
 // selectKeyRange returns the filter for the keys that are below boundary rangeIndex, and not below the previous one.
