@@ -128,7 +128,7 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 	recoveryConfig := createRecoveryConfig(g)
 	g.salvager, g.backups = recovery.NewSalvager(recoveryConfig), recovery.NewBackups(recoveryConfig)
 	g.deliverer = recovery.NewDeliverer(recoveryConfig)
-	journaled := g.machine.GetVoteReport().Last
+	journaled := g.machine.GetJournaledPosition()
 	g.processEvents(nil)
 	g.waitForDisk()
 	g.enqueueEvent(g.tick)

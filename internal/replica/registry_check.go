@@ -97,7 +97,7 @@ func (g *group) startRegistryCheck() *registryCheck {
 }
 
 func (g *group) getJournaledPosition() (journaled manifest.Position) {
-	g.readState(func() { journaled = g.machine.GetVoteReport().Last })
+	g.readState(func() { journaled = g.machine.GetJournaledPosition() })
 	return journaled
 }
 

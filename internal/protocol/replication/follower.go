@@ -207,6 +207,9 @@ func (g *Group) completeReport(report Report) Report {
 	return report
 }
 
+// GetJournaledPosition returns the Last of GetVoteReport, without its pass over all files.
+func (g *Group) GetJournaledPosition() manifest.Position { return g.log.getLast().Position }
+
 // GetVoteReport returns the report that the replica gives in a Vote. It has no effect.
 func (g *Group) GetVoteReport() Report {
 	report := g.describeJournal()

@@ -208,7 +208,7 @@ func TestLargeSpansAreCombinedAfterReads(t *testing.T) {
 	if len(spans) != 1 || len(spans[0].files) < 4 {
 		t.Fatalf("%d spans, the first of %d files; expected one of at least 4", len(spans), len(spans[0].files))
 	}
-	ranges := part.NewPartition("all", spans[0].files).GetFileRanges(1)
+	ranges := part.NewPartition("all", spans[0].files).GetFileRanges(1, column.UInt64)
 	minimums, maximums := column.GetValues[uint64](ranges.Minimum), column.GetValues[uint64](ranges.Maximum)
 	for index, minimum := range minimums[1:] {
 		if minimum <= maximums[index] {
