@@ -113,8 +113,8 @@ func (g *group) createSelectedDeletes(table *schema.Table, isSelected func(schem
 	}
 	catalog := g.machine.GetTable()
 	list := func(ctx context.Context, file *part.File, appliedVersion uint64) (deletes []part.Delete, result error) {
-		if appliedVersion < table.Deletes.FinishedVersion && cmp.Or(g.deletes.lastFailure.Load(), &failure{}).count == 0 {
-			g.deletes.requestPass() // A pass that has failed is repeated anyway, after a delay.
+		if appliedVersion < table.Deletes.FinishedVersion {
+			g.deletes.requestPass()
 		}
 		summary, err := file.Summary()
 		if err != nil {
@@ -140,7 +140,17 @@ func (g *group) createSelectedDeletes(table *schema.Table, isSelected func(schem
 		}
 		return deletes, result
 	}
-	return &part.Deletes{Version: table.Deletes.GetLastVersion(), List: list}
+	deletes := &part.Deletes{Version: table.Deletes.GetLastVersion(), List: list}
+	if generationID := g.machine.Manifest().GenerationID; generationID != 0 {
+		deletes.CheckVersion = func(version uint64) error {
+			if err := deletion.CheckKept(generationID, catalog, version); err != nil {
+				g.deletes.requestPass()
+				return errcode.New(errcode.AllReplicasAreStale, "replica %s cannot read a part with the delete at version %d: %w", g.host.node.Name, version, err)
+			}
+			return nil
+		}
+	}
+	return deletes
 }
 
 func (g *group) loadCondition(ctx context.Context, table *schema.Table, d schema.Delete) (part.RowCondition, error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -39,13 +40,14 @@ type deleteWorker struct {
 	outsideFiles outsideFiles
 }
 
+// requestPass leaves a pass that has failed to its retry, which follows a delay.
 func (w *deleteWorker) requestPass() {
-	if !w.isPassDue.Swap(true) {
+	if cmp.Or(w.lastFailure.Load(), &failure{}).count == 0 && !w.isPassDue.Swap(true) {
 		wait.Wake(w.wakeup)
 	}
 }
 
-// runDeletes makes a pass after each new delete, after the start, and when a reader has met a file that precedes a finished one.
+// runDeletes makes a pass after each new delete, after the start, and when a reader has met a file that precedes a finished one, or has an abandoned one.
 func (g *group) runDeletes(ctx context.Context) {
 	w, passedVersion := &g.deletes, uint64(0)
 	ticker := time.NewTicker(conditionCheckInterval)
@@ -58,15 +60,15 @@ func (g *group) runDeletes(ctx context.Context) {
 			return
 		case <-retry:
 		case <-w.wakeup:
-		case <-ticker.C: // A fetch can have brought a file that lacks an unfinished delete.
-			if table, _ := g.getTable(); table != nil && table.Deletes.Pending != nil {
+		case <-ticker.C: // A fetch can have brought a file that lacks an unfinished delete, or has an abandoned one.
+			if table, _ := g.getTable(); table != nil && (table.Deletes.Pending != nil || len(table.SkippedColumnIDs) > 0) {
 				w.isPassDue.Store(true)
 			}
 		case result = <-w.requests:
 		}
 		var err error
 		if version := g.getLastDeleteVersion(); w.isPassDue.Swap(false) || version != passedVersion || result != nil || retry != nil {
-			if err = g.applyDeletes(ctx, version); err == nil {
+			if err = cmp.Or(g.setAsideAbandonedFiles(), g.applyDeletes(ctx, version)); err == nil {
 				passedVersion = version
 			}
 			w.lastFailure.Store(new(failure{}.record(err)))
@@ -88,6 +90,51 @@ func (g *group) getLastDeleteVersion() (version uint64) {
 	return 0
 }
 
+// pinServedFiles selects those whose names have a delete version below endVersion. It runs under the mutex.
+func (g *group) pinServedFiles(endVersion uint64) (files []inventory.File, handles []*part.File) {
+	for _, id := range g.machine.Inventory().ListPartitions() {
+		served, _ := g.machine.Inventory().GetServed(id)
+		for _, file := range served {
+			if file.DeleteVersion < endVersion {
+				files = append(files, file)
+			}
+		}
+	}
+	return files, g.files.Pin(files)
+}
+
+// setAsideAbandonedFiles moves the files that fail part.Deletes.CheckFile to salvage, so that the replica fetches their rows.
+func (g *group) setAsideAbandonedFiles() (result error) {
+	var files []inventory.File
+	var handles []*part.File
+	var deletes *part.Deletes
+	g.runLocked(func() {
+		if deletes = g.createDeletes(g.table); deletes != nil && deletes.CheckVersion != nil {
+			files, handles = g.pinServedFiles(math.MaxUint64)
+		}
+	})
+	defer g.files.Unpin(files)
+	for index, handle := range handles {
+		result = cmp.Or(result, g.reportUnreadable(files[index], handle, deletes.CheckFile(handle)))
+	}
+	return result
+}
+
+// checkSnapshotDeletes fails if a file of snapshot has an abandoned delete. Its statistics could exclude it from a scan that needs its deleted rows.
+func checkSnapshotDeletes(snapshot *part.Snapshot) error {
+	if snapshot.Deletes == nil || snapshot.Deletes.CheckVersion == nil {
+		return nil
+	}
+	for _, partition := range snapshot.Partitions {
+		for _, file := range partition.Files {
+			if err := snapshot.Deletes.CheckFile(file); errcode.Is(err, errcode.AllReplicasAreStale) { // A scan reports any damage.
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // outdatedFile is a served file that lacks a delete.
 type outdatedFile struct {
 	inventory.File
@@ -98,17 +145,7 @@ type outdatedFile struct {
 func (g *group) listOutdatedFiles(version uint64) (outdated []outdatedFile, result error) {
 	var files []inventory.File
 	var handles []*part.File
-	g.runLocked(func() {
-		for _, id := range g.machine.Inventory().ListPartitions() {
-			served, _ := g.machine.Inventory().GetServed(id)
-			for _, file := range served {
-				if file.DeleteVersion < version {
-					files = append(files, file)
-				}
-			}
-		}
-		handles = g.files.Pin(files)
-	})
+	g.runLocked(func() { files, handles = g.pinServedFiles(version) })
 	defer g.files.Unpin(files)
 	for index, handle := range handles {
 		appliedVersion, err := handle.GetAppliedVersion(version)
@@ -190,11 +227,11 @@ func (g *group) linkUnaffectedFiles(ctx context.Context, outdated []outdatedFile
 	return affected, result
 }
 
-// reportUnreadable stops the use of a file that err shows to be corrupt, or to precede an erased condition. It returns err.
+// reportUnreadable stops the use of a file that err shows to be corrupt, or for which deletion.IsUnusable holds. It returns err.
 func (g *group) reportUnreadable(file inventory.File, handle *part.File, err error) error {
 	if errors.Is(err, part.ErrCorrupt) {
 		g.reportCorrupt(handle, err)
-	} else if errors.Is(err, deletion.ErrConditionErased) {
+	} else if deletion.IsUnusable(err) {
 		g.enqueueEvent(func() { g.machine.SalvageFile(file) })
 	}
 	return err
@@ -212,10 +249,13 @@ func (g *group) removeDeletedRows(ctx context.Context, file inventory.File) erro
 	})
 }
 
-// checkFetchedFile fails for a file that precedes an erased condition. It would go from replica to replica.
+// checkFetchedFile fails for a file that precedes an erased condition, or has an abandoned delete. It would go from replica to replica.
 func (g *group) checkFetchedFile(ctx context.Context, file inventory.File, handle *part.File, table *schema.Table, deletes *part.Deletes) error {
 	if deletes == nil {
 		return nil
+	}
+	if err := deletes.CheckFile(handle); err != nil {
+		return g.reportUnreadable(file, handle, err)
 	}
 	appliedVersion, err := handle.GetAppliedVersion(table.Deletes.FinishedVersion)
 	if err == nil && appliedVersion < table.Deletes.FinishedVersion {

@@ -147,7 +147,7 @@ func (g *group) runExtraction(ctx context.Context, extraction *inventory.Extract
 	if err := handle.CheckTable(table); err != nil {
 		return err
 	}
-	if _, err := options.Deletes.OpenFilter(ctx, handle); errors.Is(err, deletion.ErrConditionErased) {
+	if _, err := options.Deletes.OpenFilter(ctx, handle); deletion.IsUnusable(err) {
 		return nil // Only an operator can return its rows, by salvage.
 	}
 	if planned != nil {

@@ -45,7 +45,10 @@ func (h *Host) OpenSnapshot(ctx context.Context, tableUUID string, options part.
 	if err != nil {
 		return nil, err
 	}
-	if err := g.waitForReadableFiles(ctx); err != nil {
+	if err = g.waitForReadableFiles(ctx); err == nil {
+		err = checkSnapshotDeletes(snapshot)
+	}
+	if err != nil {
 		snapshot.Release()
 		return nil, err
 	}

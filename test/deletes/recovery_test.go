@@ -112,11 +112,7 @@ func TestOldDiskReturnsNoErasedRow(t *testing.T) {
 
 	// Now the old files are the last copy, and only an operator can return them.
 	restoreDisk()
-	for _, node := range []*clustertest.Node{f.Nodes[0], f.Nodes[2]} {
-		node.Kill()
-		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "tables", "*", "parts", "*"))
-		require.NoError(t, errors.Join(err, errors.Join(column.MapSlice(paths, os.Remove)...)))
-	}
+	f.removeParts(f.Nodes[0], f.Nodes[2])
 	f.startNodes(f.Nodes...)
 	f.Nodes[1].WaitForResult(t, "SELECT count() FROM system.detached_parts", "2")
 	f.waitForCommand("restore --void-missing", 0, "")
@@ -201,5 +197,58 @@ func TestDamagedFileIsListedAsOlder(t *testing.T) {
 	f.expectResult("SELECT is_done, older_files, oldest_file LIKE '%/detached/broken_%' FROM system.mutations", "1 1 1")
 	if paths := f.findTraces(formatEmail(1)); len(paths) != 1 {
 		t.Errorf("the files %v have the address, expected only the damaged one", paths)
+	}
+}
+
+// abandonDelete gives up a DELETE of user 1, which only the first two replicas have. The holder keeps its disk, and stays down.
+func (f *fixture) abandonDelete() (holder, erased *clustertest.Node) {
+	f.t.Helper()
+	holder, erased, survivor := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.waitForCommand("status", 0, "HEALTHY")
+	survivor.Kill()
+	f.erase(1, 1)
+	holder.Kill()
+	require.NoError(f.t, erased.Erase())
+	f.wipeRegistry()
+	f.startNodes(erased, survivor)
+	f.waitForCommand("restore --abandon-ddl --assume-lost "+holder.Name, 0, "")
+	f.node = survivor
+	return holder, erased
+}
+
+func TestAbandonedDeleteLeavesReplicasEqual(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	f.save("a", 1, 2, 3)
+	f.erase(3, 2)
+	holder, _ := f.abandonDelete()
+	f.startNodes(holder)
+	f.waitForCommand("restore --abandon-ddl", 0, "")
+	f.node = holder
+	f.expectResult("SELECT count() FROM events WHERE user_id = 1", "2")
+	f.expectUsers("[1,2]")
+	f.waitForCommand("status", 0, "HEALTHY")
+}
+
+func TestLastCopyWithAbandonedDeleteReturnsAfterVoid(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	f.save("a", 1, 2)
+	holder, erased := f.abandonDelete()
+	f.removeParts(f.node, erased)
+	f.startNodes(f.Nodes...)
+	f.waitForCommand("restore --abandon-ddl", 3, "no reachable replica holds 4 rows")
+	holder.WaitForResult(t, "SELECT count() FROM system.detached_parts", "2")
+	f.waitForCommand("restore --void-missing", 0, "")
+	f.node.WaitForResult(t, selectUsers, "[2]")
+	f.expectUsers("[2]")
+}
+
+// removeParts stops nodes, and deletes their part files.
+func (f *fixture) removeParts(nodes ...*clustertest.Node) {
+	for _, node := range nodes {
+		node.Kill()
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "tables", "*", "parts", "*"))
+		require.NoError(f.t, errors.Join(err, errors.Join(column.MapSlice(paths, os.Remove)...)))
 	}
 }

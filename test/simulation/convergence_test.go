@@ -72,6 +72,7 @@ func (w *world) converge() {
 	})
 	for _, g := range w.groups {
 		g.oracle.checkRows()
+		g.checkEqualDeletes()
 	}
 	w.checkFinalTokens()
 	w.checkQueuedInserts()
@@ -135,7 +136,7 @@ func (g *group) passAbandonedVersion() {
 
 // chooseFlags returns the flags that the faults so far can make necessary. A group that needs another does not converge.
 func (g *group) chooseFlags() replication.RestoreCommand {
-	command := replication.RestoreCommand{VoidMissing: g.diskFaultCount > 0, Choice: keepUnproven}
+	command := replication.RestoreCommand{VoidMissing: g.diskFaultCount > 0 || g.coverage["file with an abandoned delete"] > 0, Choice: keepUnproven}
 	var damaged manifest.ReplicaSet
 	stateCounts, prevailing := map[replication.State]int{}, g.getPrevailingHistory()
 	for replica, n := range g.nodes {

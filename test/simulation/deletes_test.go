@@ -80,12 +80,13 @@ func getAppliedVersion(name string, records []insertRecord) uint64 {
 }
 
 // readRows returns the records of the file with name as a merge at n writes them. It also applies the known conditions if it
-// returns deletion.ErrConditionErased.
+// returns an error for which deletion.IsUnusable holds.
 func (n *node) readRows(name string, records []insertRecord) ([]insertRecord, error) {
 	if !n.profile.hasDeletes {
 		return records, nil
 	}
 	unapplied, err := deletion.ListUnapplied(n.getLoggedDeletes(), n.machine.GetTable(), getAppliedVersion(name, records))
+	abandonedError := n.checkKept(records)
 	records = slices.Clone(records)
 	for _, d := range unapplied {
 		if !deletion.IsConditionNeeded(d, n.getCommittedDeletes(), n.deletes.retainedVersion) {
@@ -94,14 +95,25 @@ func (n *node) readRows(name string, records []insertRecord) ([]insertRecord, er
 		}
 		for index, record := range records {
 			if record.tableVersion < deletion.GetEndVersion(d) && deletion.AffectsPartition(d, record.partition) && fmt.Sprint(record.getPerson()) == d.ConditionID {
-				records[index].isErased = true
+				if records[index].isErased = true; !record.isErased {
+					records[index].localDeleteVersion = n.getLoggedDeletes().GetLastVersion()
+				}
 			}
 		}
 	}
 	for index := range records {
 		records[index].footerVersion = n.machine.Manifest().Version
 	}
-	return records, err
+	return records, cmp.Or(err, abandonedError)
+}
+
+// checkKept is part.Deletes.CheckFile.
+func (n *node) checkKept(records []insertRecord) error {
+	version := slices.MaxFunc(records, func(a, b insertRecord) int { return cmp.Compare(a.localDeleteVersion, b.localDeleteVersion) }).localDeleteVersion
+	if generationID := n.machine.Manifest().GenerationID; generationID != 0 && version != 0 {
+		return deletion.CheckKept(generationID, n.machine.GetTable(), version)
+	}
+	return nil
 }
 
 // readServedRows is readRows for a served file. It returns nil if the file cannot be used, and salvages one that never can.
@@ -109,6 +121,10 @@ func (n *node) readServedRows(file inventory.File, records []insertRecord) []ins
 	records, err := n.readRows(file.FileName(), records)
 	if p := n.process; errors.Is(err, deletion.ErrConditionErased) && n.getLoggedDeletes().FinishedVersion > getAppliedVersion(file.FileName(), n.disk.files[file.FileName()]) {
 		n.recordCoverage("file before an erased condition")
+		n.enqueueEvent(p, 0, func() { p.machine.SalvageFile(file) })
+	}
+	if p := n.process; errors.Is(err, deletion.ErrAbandoned) {
+		n.recordCoverage("file with an abandoned delete")
 		n.enqueueEvent(p, 0, func() { p.machine.SalvageFile(file) })
 	}
 	if err != nil {
@@ -119,15 +135,15 @@ func (n *node) readServedRows(file inventory.File, records []insertRecord) []ins
 
 // canSendFile reports whether a fetch gets file. One that precedes an erased condition would go from replica to replica.
 func (n *node) canSendFile(file inventory.File, records []insertRecord) bool {
-	return getAppliedVersion(file.FileName(), records) >= n.getLoggedDeletes().FinishedVersion || n.readServedRows(file, records) != nil
+	return getAppliedVersion(file.FileName(), records) >= n.getLoggedDeletes().FinishedVersion && n.checkKept(records) == nil || n.readServedRows(file, records) != nil
 }
 
-// listOutdatedFiles returns the served files that lack a delete up to version.
+// listOutdatedFiles returns the served files that lack a delete up to version, or have an abandoned one.
 func (n *node) listOutdatedFiles(version uint64) (files []inventory.File) {
 	for _, id := range n.machine.Inventory().ListPartitions() {
 		served, _ := n.machine.Inventory().GetServed(id)
 		for _, file := range served {
-			if records := n.readFile(file); records != nil && getAppliedVersion(file.FileName(), records) < version {
+			if records := n.readFile(file); records != nil && (getAppliedVersion(file.FileName(), records) < version || n.checkKept(records) != nil) {
 				files = append(files, file)
 			}
 		}
@@ -206,6 +222,21 @@ func (o *oracle) hasDeletedRow(shares []*loggedShare, a *attempt) bool {
 	return slices.ContainsFunc(shares, func(s *loggedShare) bool {
 		return s.version > o.catalog.loss.lastVersion && o.catalog.committed.isDeleted(s.share, a.reservation.Version)
 	})
+}
+
+// checkEqualDeletes checks that the converged replicas lack the same rows.
+func (g *group) checkEqualDeletes() {
+	isErased := map[rowKey]bool{}
+	for _, n := range g.nodes {
+		for _, file := range listFiles(n.disk.files) {
+			for _, record := range file.records {
+				if other, isKnown := isErased[record.key]; isKnown && other != record.isErased {
+					g.fail("only some replicas have the deleted row of %s", record.share)
+				}
+				isErased[record.key] = record.isErased
+			}
+		}
+	}
 }
 
 // findUnappliedDelete describes a file of a converged replica that still has a deleted row.

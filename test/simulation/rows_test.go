@@ -123,6 +123,8 @@ type insertRecord struct {
 	// footerVersion is that of the merge that wrote the file, or 0. isErased says that the file lacks the row of the person.
 	footerVersion uint64
 	isErased      bool
+	// localDeleteVersion is that of part.Summary.
+	localDeleteVersion uint64
 }
 
 func describePart(records []insertRecord) manifest.NewPart {

@@ -2,12 +2,14 @@ package simulation
 
 import (
 	"encoding/json"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/deletion"
 	"lodestone.example/lodestone.git/internal/protocol/insertion"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
@@ -43,7 +45,7 @@ func (n *node) newSalvageRun(contents map[string][]insertRecord) *salvageRun {
 	r.replayedRows, r.lacksDelete = map[string][]insertRecord{}, map[string]bool{}
 	for name, records := range contents {
 		rows, err := n.readRows(name, records)
-		r.replayedRows[name], r.lacksDelete[name] = rows, err != nil
+		r.replayedRows[name], r.lacksDelete[name] = rows, err != nil && !errors.Is(err, deletion.ErrAbandoned)
 	}
 	return r
 }
@@ -53,6 +55,7 @@ func (n *node) startSalvage() {
 	n.enqueueEvent(r.owner, n.getLatency(), func() {
 		for _, stored := range listFiles(r.contents) {
 			file := stored.readInserts()
+			file.MayHaveAbandonedDelete = n.checkKept(stored.records) != nil
 			if file.LacksDelete = r.lacksDelete[file.Name]; !replay.CanJudge(n.machine, file) {
 				n.enqueueEvent(r.owner, salvageRetryDelay, func() { n.isSalvaging = false })
 				return

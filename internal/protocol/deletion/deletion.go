@@ -9,6 +9,7 @@
 package deletion
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -22,7 +23,27 @@ var (
 	ErrCatalogBehind = errors.New("the catalog of this node lacks a finished delete")
 	// ErrConditionErased says that a file precedes a finished delete whose condition no replica has kept.
 	ErrConditionErased = errors.New("the file precedes a finished DELETE whose condition has been erased")
+	// ErrAbandoned says that a replica has removed rows from a file, for a delete that a forced generation has given up since.
+	ErrAbandoned = errors.New("the file lacks the rows of a DELETE that `restore --abandon-ddl` has given up")
 )
+
+// CheckKept fails unless the table still has the delete at version, for a reader whose history has logged the forced generation
+// loggedGenerationID. Replicas rewrite their files independently, so they would otherwise serve different rows. catalog can be nil.
+func CheckKept(loggedGenerationID uint64, catalog *manifest.Table, version uint64) error {
+	if catalog == nil || !slices.Contains(catalog.GenerationIDs, loggedGenerationID) {
+		return ErrCatalogBehind
+	}
+	_, isKept := slices.BinarySearchFunc(catalog.Deletes, version, func(d schema.Delete, version uint64) int { return cmp.Compare(d.Version, version) })
+	if !isKept && version <= catalog.Version { // The log can be ahead of catalog.
+		return ErrAbandoned
+	}
+	return nil
+}
+
+// IsUnusable reports whether err says that no replica may serve a file.
+func IsUnusable(err error) bool {
+	return errors.Is(err, ErrConditionErased) || errors.Is(err, ErrAbandoned)
+}
 
 // ListUnapplied returns the deletes, up to the last of logged, that a file with appliedVersion lacks. catalog can be nil.
 func ListUnapplied(logged schema.Deletes, catalog *manifest.Table, appliedVersion uint64) ([]schema.Delete, error) {

@@ -41,7 +41,7 @@ func GetEvidence(group *replication.Group, formerName string, isOnlyStaged bool)
 // CanJudge reports whether a salvage can begin with file. Every replica can have given up such a file at the same time, and
 // still count as a holder of its rows. So it is judged only once this replica has them again, or they are voided.
 func CanJudge(group *replication.Group, file *File) bool {
-	return !file.LacksDelete || len(group.Inventory().ListGaps()) == 0
+	return !file.LacksDelete && !file.MayHaveAbandonedDelete || len(group.Inventory().ListGaps()) == 0
 }
 
 // Share is the rows of one insert in one partition.

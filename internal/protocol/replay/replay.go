@@ -50,7 +50,9 @@ type File struct {
 	IsLateCommit   bool // See the function of that name.
 	// LacksDelete says that the file precedes a delete which a replay cannot apply. See deletion.ErrConditionErased.
 	LacksDelete bool
-	HoldReason  Reason // Under which salvage has kept the file before, if it has.
+	// MayHaveAbandonedDelete says that a replay writes only the rows that such a delete has left. See deletion.ErrAbandoned.
+	MayHaveAbandonedDelete bool
+	HoldReason             Reason // Under which salvage has kept the file before, if it has.
 }
 
 // GetVersion returns the highest table version among the inserts.

@@ -63,9 +63,10 @@ func (r *replayer) setDeletes(deletes *part.Deletes) {
 	}}
 }
 
-// checkDeletes sets file.LacksDelete.
+// checkDeletes sets file.LacksDelete and file.MayHaveAbandonedDelete.
 func (r *replayer) checkDeletes(ctx context.Context, file *replay.File) error {
 	handle := r.handles[file]
+	file.MayHaveAbandonedDelete = r.deletes.CheckFile(handle) != nil
 	if isApplied, err := r.deletes.IsApplied(handle); isApplied || err != nil || handle.CheckTable(r.table) != nil {
 		return err
 	}

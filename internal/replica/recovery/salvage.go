@@ -136,7 +136,7 @@ func (p *salvagePass) salvagePendingFiles(ctx context.Context) error {
 			err = p.keepFile(file, replay.Broken)
 		case err != nil:
 		case !p.canJudge(file):
-			err = errors.New("a file precedes a DELETE whose condition is erased, and waits until the replica has its missing parts, or they are voided")
+			err = errors.New("a file precedes a DELETE whose condition is erased, or has one that was given up, and waits until the replica has its missing parts, or they are voided")
 		case p.history.IsObsolete(file):
 			err = p.keepFile(file, replay.Dropped)
 		case p.handles[file].CheckTable(p.table) != nil:

@@ -59,3 +59,14 @@ func isFixedWidth(t *column.Type) bool {
 	_, isFixed := column.NewVector(t).(column.FixedWidth)
 	return isFixed
 }
+
+// getLocalDeleteVersion returns the part.Summary.LocalDeleteVersion of the output.
+func (m *merger) getLocalDeleteVersion() uint64 {
+	switch {
+	case m.options.InsertVersion != 0: // Every replica gets the same file.
+		return 0
+	case m.hasDeletedRows:
+		return max(m.options.Deletes.Version, m.sourceDeleteVersion)
+	}
+	return m.sourceDeleteVersion
+}

@@ -33,6 +33,28 @@ type Deletes struct {
 	Version uint64
 	// List returns the deletes after appliedVersion that affect file.
 	List func(ctx context.Context, file *File, appliedVersion uint64) ([]Delete, error)
+	// CheckVersion, if not nil, fails for the version of a delete that the table does not have.
+	CheckVersion func(deleteVersion uint64) error
+}
+
+// CheckFile fails if file lacks rows because of a delete that the table does not have.
+func (d *Deletes) CheckFile(file *File) error {
+	if d == nil || d.CheckVersion == nil {
+		return nil
+	}
+	version := file.localDeleteVersion.Load()
+	if version == nil {
+		summary, err := file.Summary()
+		if err != nil {
+			return err
+		}
+		version = new(summary.LocalDeleteVersion)
+		file.localDeleteVersion.Store(version)
+	}
+	if *version == 0 {
+		return nil
+	}
+	return d.CheckVersion(*version)
 }
 
 // SetDeleteVersion gives the file the version from its name. It must precede any other use.
@@ -96,6 +118,9 @@ type filteredDelete struct {
 
 // OpenFilter returns the filter of file.
 func (d *Deletes) OpenFilter(ctx context.Context, file *File) (*RowFilter, error) {
+	if err := d.CheckFile(file); err != nil {
+		return nil, err
+	}
 	if isApplied, err := d.IsApplied(file); isApplied || err != nil {
 		return nil, err
 	}

@@ -112,6 +112,7 @@ type footer struct {
 // These tags begin the optional last fields of a footer, in this order.
 const (
 	deletedRowsTag = 'D' // Only a part that lacks rows of its inserts has it.
+	localDeleteTag = 'L' // Only a part with a LocalDeleteVersion has it.
 	streamNamesTag = 'S' // Only a part with batches of streams has it.
 )
 
@@ -164,6 +165,9 @@ func appendFooter(buffer []byte, f *footer, schemaData []byte, ranges [][]byte) 
 	}
 	if summary.DeletedRowCount > 0 {
 		buffer = binary.AppendUvarint(append(buffer, deletedRowsTag), summary.DeletedRowCount)
+	}
+	if summary.LocalDeleteVersion > 0 {
+		buffer = binary.AppendUvarint(append(buffer, localDeleteTag), summary.LocalDeleteVersion)
 	}
 	if len(f.streamNames) > 0 {
 		buffer = codec.AppendCount(append(buffer, streamNamesTag), len(f.streamNames))
@@ -227,6 +231,10 @@ func (s source) parseFooter(cursor *codec.Cursor, offset int64, version uint64) 
 	if next := *cursor; next.Len() > 0 && next.ReadUint8() == deletedRowsTag {
 		f.summary.DeletedRowCount = next.ReadUvarint()
 		f.summary.RowCount, *cursor = f.summary.RowCount+f.summary.DeletedRowCount, next
+	}
+	if next := *cursor; next.Len() > 0 && next.ReadUint8() == localDeleteTag {
+		f.summary.LocalDeleteVersion = next.ReadUvarint()
+		*cursor = next
 	}
 	if cursor.Len() > 0 {
 		if tag := cursor.ReadUint8(); tag != streamNamesTag {

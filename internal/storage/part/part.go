@@ -81,9 +81,11 @@ type Summary struct {
 	Partition       string
 	RowCount        uint64 // Of the inserts, of which the file lacks DeletedRowCount.
 	DeletedRowCount uint64
-	InsertCount     uint64
-	AttemptIDSum    uint64 // Wrapping sum of the inserts' attempt IDs. Equal on all replicas.
-	SizeBytes       uint64
+	// LocalDeleteVersion, if not 0, is that of the last delete at which a replica removed rows from the part or its sources. Its peers can still have those.
+	LocalDeleteVersion uint64
+	InsertCount        uint64
+	AttemptIDSum       uint64 // Wrapping sum of the inserts' attempt IDs. Equal on all replicas.
+	SizeBytes          uint64
 	// UncompressedBytes is the size of the values in memory.
 	UncompressedBytes uint64
 	Checksum          uint64 // Covers every byte of the file. Replicas that merged separately can differ.
