@@ -26,8 +26,6 @@ type tokens struct {
 	inserts []*insert
 	// absences has the histories in which a home has confirmed that it lacks a token.
 	absences map[tokenHome][]*history
-	// replayed has the tokens that an operator has tried to replay.
-	replayed map[schema.BlockID]bool
 }
 
 type tokenHome struct {
@@ -168,7 +166,7 @@ func (r *salvageRun) checkOtherHomes(batch replay.Batch, a *attempt, proceed fun
 			continue
 		}
 		for _, shard := range growth.ListOtherHomes(r.history.Definition, r.shard, block) {
-			pendingCount, r.tokens.replayed[block.ID] = pendingCount+1, true
+			pendingCount++
 			r.groups[shard-1].lookUpReplayedBlock(block, r.history.Table.Version, func(isAnswered, hasRows bool) {
 				if hasRows {
 					r.recordCoverage("retried moved token")
@@ -272,7 +270,7 @@ func (w *world) checkTokens(subject string, histories map[int]*history) {
 			if s.key.number < firstTokenNumber {
 				continue
 			}
-			if former := shards[s.key]; former != 0 && !w.groups[former-1].hasRevisedAnswer(s.block.ID, histories[former]) && !w.groups[shard-1].mayHaveLostRetry(s.block.ID) {
+			if former := shards[s.key]; former != 0 && !w.groups[former-1].hasRevisedAnswer(s.block.ID, histories[former]) && !w.groups[shard-1].hasRevisedAnswer(s.block.ID, histories[shard]) {
 				w.fail("%s counts %s in shards %d and %d", subject, s.key, former, shard)
 			}
 			shards[s.key] = shard
@@ -286,12 +284,6 @@ func (g *group) hasRevisedAnswer(blockID schema.BlockID, h *history) bool {
 	return slices.ContainsFunc(g.tokens.absences[tokenHome{blockID, g.shard}], func(absence *history) bool {
 		return !h.contains(absence) && (!absence.contains(h) || len(absence.model.voided) > len(h.model.voided))
 	})
-}
-
-// mayHaveLostRetry reports whether an operator's replay has found a token absent in g, which a forced restore had deprived of rows.
-func (g *group) mayHaveLostRetry(blockID schema.BlockID) bool {
-	isLookedUp := g.tokens.absences[tokenHome{blockID, g.shard}] != nil && g.tokens.replayed[blockID]
-	return isLookedUp && (g.oracle.hasForked || g.oracle.final.model.voided != nil || g.oracle.rebuiltEpoch != 0)
 }
 
 func (w *world) checkFinalTokens() {

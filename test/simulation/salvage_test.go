@@ -10,6 +10,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/deletion"
+	"lodestone.example/lodestone.git/internal/protocol/growth"
 	"lodestone.example/lodestone.git/internal/protocol/insertion"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
@@ -213,9 +214,11 @@ func (r *salvageRun) waitForLastCommit(finish func()) {
 }
 
 // checkHold checks that the ordinary fork needs no operator: a renamed file with an insert into one partition, and no later DDL.
+// A token that has moved is the exception.
 func (r *salvageRun) checkHold(candidate replay.Candidate, reason replay.Reason) {
 	first, table := candidate.Shares[0], r.history.Table
 	isOrdinary := strings.HasSuffix(first.File.Name, ".part") && candidate.Block.PartitionCount == 1 && first.TableVersion == table.Version
+	isOrdinary = isOrdinary && (reason != replay.Moved || growth.FindHomes(r.history.Definition, candidate.Block.ID).Former == nil)
 	if isOrdinary && first.File.HoldReason == "" && len(table.GenerationIDs) == 0 {
 		r.fail("%s is held as %s, although it is committed, whole and at the newest version", r.findRecord(first.File, candidate.Block).share, reason)
 	}

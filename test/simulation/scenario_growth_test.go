@@ -11,6 +11,7 @@ var growthScenarios = []scenario{
 	{name: "query-from-before-growth", run: runQueryFromBeforeGrowth},
 	{name: "reload-during-query", run: runReloadDuringQuery},
 	{name: "salvage-of-moved-token", holdsInserts: true, run: runSalvageOfMovedToken},
+	{name: "late-disk-of-added-shard", holdsInserts: true, run: runLateDiskOfAddedShard},
 }
 
 const (
@@ -31,6 +32,7 @@ var growthMutations = []mutation{
 	{"growth-read-after-drop", "reload-during-query", inTwoHomes, []edit{{growthPath, "case plannedDropVersion < logged.LastDropVersion:", "case false:"}}},
 	{"growth-stale-read", "reload-during-query", inTwoHomes, []edit{{growthPath, "case plannedDropVersion > logged.LastDropVersion:", "case false:"}}},
 	{"growth-salvage", "salvage-of-moved-token", inTwoHomes, []edit{{"protocol/replay/classify.go", "if history.hasMoved(candidate) {", "if false {"}}},
+	{"growth-present-home", "late-disk-of-added-shard", inTwoHomes, []edit{{growthPath, "return others != nil", "return false"}}},
 	{"growth-replay", "salvage-of-moved-token", inTwoHomes, []edit{{growthPath, "return slices.Delete(homes, index, index+1)", "return nil"}}},
 }
 
@@ -119,4 +121,41 @@ func runSalvageOfMovedToken(s *script, r1, r2, r3 *node) {
 	s.assumeLost(r3, r1, r2)
 	s.retryToken(retried)
 	r2.start()
+}
+
+// Each home loses its attempt of a token in a fork. The operator replays the first, and only then does the disk with the second return.
+func runLateDiskOfAddedShard(s *script, r1, r2, r3 *node) {
+	r3.crash()
+	moved := s.retryToken(s.createMovingToken("1"))
+	s.execute(addShard)
+	r2.crash()
+	s.wipeRegistry("")
+	s.restartWithDisk(r1, newDisk())
+	r3.start()
+	s.assumeLost(r3, r1, r2)
+
+	added := &script{s.groups[1]}
+	s.retryToken(s.createMovingToken("2"))
+	added.waitForSync(added.nodes[:]...)
+	holder := added.nodes[added.clients.leader]
+	erased, survivor := added.nodes[(holder.replica+1)%replicaCount], added.nodes[(holder.replica+2)%replicaCount]
+	survivor.crash()
+	s.retryToken(moved)
+	added.waitForSync(holder, erased)
+	holder.crash()
+	lateDisk := holder.disk.copyAsOld()
+	added.wipeRegistry("")
+	added.restartWithDisk(erased, newDisk())
+	survivor.start()
+	added.assumeLost(survivor, erased, holder)
+	added.restartWithDisk(holder, newDisk())
+	added.waitForSync(added.nodes[:]...)
+
+	r2.start()
+	s.waitFor("the first attempt is held", func() bool { return len(r2.disk.held) > 0 })
+	s.waitFor("the operator has replayed it", func() bool {
+		r2.deliver(r2.process, func() { r2.resolveHeldFiles(true) })
+		return len(r2.disk.held) == 0
+	})
+	added.restartWithDisk(holder, lateDisk)
 }

@@ -5,7 +5,7 @@
 // commits no insert that was planned before it. From then on a former home begins no insert of a moved token. Its answer
 // that it lacks one therefore stays true, and a writer that has this answer from each former home can use the present home.
 //
-// Only files can return an insert to a former home. IsMovedInsert finds those, and they are never written without an operator.
+// Only files can return an insert to a home without those lookups. IsMovedInsert finds them, and they are never written without an operator.
 package growth
 
 import (

@@ -51,15 +51,15 @@ func ListOtherHomes(table *schema.Table, shard int, block manifest.Block) []int 
 	return nil
 }
 
-// IsMovedInsert reports whether a later home can have a retry of block, which files of shard have. versions has the table
-// version of each partition in those files, from before any replay.
+// IsMovedInsert reports whether another home can have an attempt of block, which files of shard have: a later one its retry, and an
+// earlier one what an operator has returned from files. versions has the table version of each partition, from before any replay.
 //
 // Only an insert that names its shard is written whole to a former home after its token has left, and its retries name that shard too.
 func IsMovedInsert(table *schema.Table, shard int, block manifest.Block, versions []uint64) bool {
 	others := ListOtherHomes(table, shard, block)
 	index := slices.IndexFunc(others, func(home int) bool { return home > shard })
 	if index < 0 {
-		return false
+		return others != nil
 	}
 	isWhole := len(versions) == int(block.PartitionCount) && slices.Min(versions) == slices.Max(versions)
 	return !isWhole || versions[0] < GetStartVersion(table, others[index])

@@ -286,7 +286,7 @@ func (h History) listShareDoubts(share Share, verdict manifest.Verdict) (reasons
 	return reasons
 }
 
-// hasMoved reports whether an added shard can have a retry of candidate. None has while this shard has rows of it.
+// hasMoved reports whether another home can have an attempt of candidate. None has while this shard has rows of it.
 // The delivery of a queued insert looks in each home.
 func (h History) hasMoved(candidate Candidate) bool {
 	if manifest.IsQueuePartition(candidate.Shares[0].File.Partition) {

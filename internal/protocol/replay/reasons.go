@@ -52,7 +52,7 @@ var holdDescriptions = map[Reason]string{
 	Counted:    "the materialized views of its table can have its rows already; if they have, replay it with --skip-views",
 	Uncounted:  "a drop or a DELETE has followed it, but the materialized views of its table lack its rows; a replay returns all but the deleted ones to both",
 	Archive:    "it can be an archive of a materialized view, which can have counted the same inserts again since; compare the table with the source of the view",
-	Moved:      "its token has moved to an added shard, which can have its retry; a replay looks there first",
+	Moved:      "ADD SHARDS has moved its token, so another shard can have it too; a replay looks there first",
 	Deleted:    "it precedes a DELETE whose condition has been erased, so a replay can return deleted rows; repeat the DELETE afterwards",
 	Reappeared: "an operator has discarded another copy of it",
 	Equal:      "the table has an insert with the same values, which can be its retry; if there were two, send one again with a new token",

@@ -26,7 +26,7 @@ func (r *replayer) listHomeLookups(block manifest.Block) (lookups []retryLookup)
 	return lookups
 }
 
-// checkLaterHomes fails if a later home of lookups can still salvage rows. That salvage asks no other shard, so it would write a retry that the home lacks now.
+// checkLaterHomes fails if a later home of lookups can still get rows back. A further forced restore could adopt a retry that the home lacks now.
 func (g *groupClient) checkLaterHomes(ctx context.Context, lookups []retryLookup) error {
 	var homes []int
 	for _, lookup := range lookups {
