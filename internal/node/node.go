@@ -286,6 +286,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	n.runUntilCleanup(statements.RunDeletes)
 	n.runUntilCleanup(statements.GetBackups().DropAbandonedTables)
 	n.runUntilCleanup(statements.RunExpiries)
+	n.runUntilCleanup(statements.RunLossRecords)
 	n.runUntilCleanup(func(ctx context.Context) { statements.RunArchives(ctx, delayedExpiries) })
 	var monitor coordinator.Monitor
 	n.admin = admin.New(admin.Config{Topology: nodes, NodeName: n.Name, RestoreMode: cluster.Restore, Authenticator: n.authenticator,

@@ -203,6 +203,14 @@ func (h *Host) IsLeader(tableUUID string) (isLeader bool) {
 	return isLeader
 }
 
+// FindUnrecordedLoss is that method of this node's replication.Group for the table.
+func (h *Host) FindUnrecordedLoss(tableUUID string) (position manifest.Position, isNeeded bool) {
+	if g := h.findGroup(tableUUID); g != nil {
+		g.readState(func() { position, isNeeded = g.machine.FindUnrecordedLoss() })
+	}
+	return position, isNeeded
+}
+
 // ListParts returns the part files of a table, except those of detached partitions. The files that only running
 // queries retain are inactive.
 func (h *Host) ListParts(tableUUID string) []PartInfo { return h.ListPartitionParts(tableUUID, "") }

@@ -112,12 +112,15 @@ func TestAbandonedGrowthKeepsAndReportsRows(t *testing.T) {
 	clustertest.KillNodes(f.Nodes[2])
 	f.GrowTo(t, 2)
 	f.query("ALTER TABLE events ADD SHARDS")
-	movedID := findMovedIDs(30, 1, 1, 2)[29]
-	f.insertRange("events", movedID, movedID+1)
+	movedIDs := findMovedIDs(30, 1, 1, 2)[28:]
+	for _, id := range movedIDs {
+		f.insertRange("events", id, id+1)
+	}
 	require.NoError(t, errors.Join(f.KillAllAndEraseCoordinators(), f.Nodes[0].Erase(), f.Nodes[1].Erase(), f.StartCoordinators(t.Context())))
 	clustertest.StartNodes(t, f.ListReplicas(1)...)
 	f.waitForCommand("restore --assume-lost s1r1 --assume-lost s1r2 --abandon-ddl", 0, "")
 	f.requireInserts("events", 20)
+	f.insertRange("events", movedIDs[0], movedIDs[0]+1) // The first shard is its home again.
 
 	clustertest.StartNodes(t, f.ListReplicas(2)...)
 	f.waitForCommand("restore --abandon-ddl --address s2r1", 0, "")
@@ -125,8 +128,39 @@ func TestAbandonedGrowthKeepsAndReportsRows(t *testing.T) {
 	f.query("ALTER TABLE events ADD SHARDS")
 	const countRows = "SELECT count(), uniqExact(id) FROM events SETTINGS select_sequential_consistency = 1"
 	f.requireResult(countRows, "42\t21")
+	f.waitForCommand("salvage list --token "+buildInsert("", movedIDs[1]).Token, 2, "moved")
+	f.waitForCommand("salvage replay --all", 2, "equal")
+	f.waitForCommand("salvage discard --all --reason equal", 0, "")
+	f.requireResult(countRows, "44\t22")
 	f.insertRange("events", 0, 20)
-	f.insertRange("events", movedID, movedID+1)
-	f.requireResult(countRows, "42\t21")
+	for _, id := range movedIDs {
+		f.insertRange("events", id, id+1)
+	}
+	f.requireResult(countRows, "44\t22")
 	f.waitUntilHealthy()
+}
+
+// The second forced restore adopts the disk that the first has given up, after a retry has reached the added shard.
+func TestSecondForcedRestoreListsMovedTokens(t *testing.T) {
+	f := startFixture(t, localcluster.Options{Shards: 3})
+	replicas, ids := f.ListReplicas(3), findMovedIDs(2, 3, 3, 4)
+	f.waitUntilHealthy()
+	clustertest.KillNodes(replicas[2])
+	for _, id := range ids {
+		f.insertRange("events", id, id+1)
+	}
+	f.GrowTo(t, 4)
+	f.query("ALTER TABLE events ADD SHARDS")
+	f.forkShard(3)
+	f.insertRange("events", ids[0], ids[0]+1)
+
+	clustertest.KillNodes(replicas[1:]...)
+	require.NoError(t, errors.Join(replicas[1].Erase(), replicas[2].Erase()))
+	f.wipeRegistry()
+	clustertest.StartNodes(t, replicas...)
+	f.waitForCommand(fmt.Sprintf("restore --assume-lost %s --assume-lost %s", replicas[1].Name, replicas[2].Name), 3, "can have been stored again in another shard")
+	f.waitForCommand("restore --table default.events --omit-unproven 0,1", 0, "")
+	f.waitForCommand("salvage replay --all", 2, "equal")
+	f.waitForCommand("salvage discard --all --reason equal", 0, "")
+	f.requireResult("SELECT count(), uniqExact(id) FROM events", "4\t2")
 }

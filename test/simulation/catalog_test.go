@@ -148,6 +148,7 @@ func (w *world) watchGroups() {
 	w.schedule(w.randomDuration(2*tickInterval), w.watchGroups)
 	for _, g := range w.groups {
 		g.decideAfterDelay()
+		g.recordLoss()
 		if table := w.catalog.committed.tables[g.shard-1]; table.IsStarted && g.oracle.completedVersion >= table.Version {
 			continue
 		}

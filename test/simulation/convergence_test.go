@@ -293,6 +293,9 @@ func (g *group) findDivergence() string {
 		if status := n.machine.GetStatus(); !status.IsInSync || len(n.machine.Inventory().ListGaps()) > 0 || !n.isRunning() {
 			return fmt.Sprintf("%s is not in sync: %+v", names[n.replica], status)
 		}
+		if _, isNeeded := n.machine.FindUnrecordedLoss(); isNeeded {
+			return "the catalog has not recorded a loss"
+		}
 		if problem := n.findUnappliedDelete(); problem != "" {
 			return problem
 		}

@@ -48,13 +48,13 @@ func (w *world) getCommittedDeletes() schema.Deletes {
 	return w.catalog.committed.state.FindTableByUUID(tableUUID).Definition.Deletes
 }
 
-func planDeleteChange(state *ddl.State, statement sql.Statement) *ddl.Change {
+func planStatementChange(state *ddl.State, statement sql.Statement) *ddl.Change {
 	return mustSucceed(ddl.Plan(state, ddl.Request{Statement: statement})).Change
 }
 
 func planDelete(state *ddl.State, person string) *ddl.Change {
 	table := state.FindTableByUUID(tableUUID).Definition
-	return planDeleteChange(state, &ddl.DeleteRows{Table: ddl.GetName(table), Definition: table, Delete: schema.Delete{ConditionID: person}})
+	return planStatementChange(state, &ddl.DeleteRows{Table: ddl.GetName(table), Definition: table, Delete: schema.Delete{ConditionID: person}})
 }
 
 // getLoggedDeletes returns the deletes of the definition that n has applied.
@@ -177,7 +177,7 @@ func (n *node) applyDeletes() {
 func (w *world) finishDeletes(version uint64, nodes []*node) {
 	if len(nodes) == 0 {
 		w.pickNode().commitCatalogChange(func(v *catalogVersion) *catalogVersion {
-			if change := planDeleteChange(v.state, &ddl.FinishDeletes{TableUUID: tableUUID, Version: version}); change != nil {
+			if change := planStatementChange(v.state, &ddl.FinishDeletes{TableUUID: tableUUID, Version: version}); change != nil {
 				w.recordCoverage("finished delete")
 				return v.applyChange(change)
 			}

@@ -16,7 +16,7 @@ var growthProfiles = []profile{
 
 var requiredGrowthOccurrences = []string{
 	"added shard", "token in an added shard", "token in a former home", "completion in a former home", "query", "read across a drop",
-	"fork", "void", "drop", "expired row", "fenced insert",
+	"fork", "void", "drop", "expired row", "fenced insert", "recorded loss",
 }
 
 func newGrowthSchedule(seed uint64) *world {

@@ -13,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/protocol/reservation"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
 const (
@@ -278,12 +279,36 @@ func (w *world) checkTokens(subject string, histories map[int]*history) {
 	}
 }
 
-// hasRevisedAnswer reports whether g has said that it lacks a token on another branch than h, or after a void since h. Only a
-// forced restore causes that.
+// hasRevisedAnswer reports whether g has said that it lacks a token on another branch than h, or after a void since h. Only a forced
+// restore causes that, and its operator must then have kept the unproven parts, unless h is an abandoned history that a stale read sees.
 func (g *group) hasRevisedAnswer(blockID schema.BlockID, h *history) bool {
-	return slices.ContainsFunc(g.tokens.absences[tokenHome{blockID, g.shard}], func(absence *history) bool {
-		return !h.contains(absence) && (!absence.contains(h) || len(absence.model.voided) > len(h.model.voided))
-	})
+	return (g.oracle.flags.Choice.KeepsOthers || !g.oracle.final.contains(h) || h.model.isUncertain || h.isBeforeLoss(g.oracle.final)) &&
+		slices.ContainsFunc(g.tokens.absences[tokenHome{blockID, g.shard}], func(absence *history) bool {
+			return !h.contains(absence) && (!absence.contains(h) || len(absence.model.voided) > len(h.model.voided))
+		})
+}
+
+// isBeforeLoss reports whether final, which contains h, has had a forced restore or a void since.
+func (h *history) isBeforeLoss(final *history) bool {
+	return final.model.forcedIndex > h.getIndex() || len(final.model.voided) > len(h.model.voided)
+}
+
+// recordLoss plays the timer of a leader's node.
+func (g *group) recordLoss() {
+	for _, n := range g.nodes {
+		if !n.isRunning() {
+			continue
+		}
+		if position, isNeeded := n.machine.FindUnrecordedLoss(); isNeeded {
+			n.commitCatalogChange(func(v *catalogVersion) *catalogVersion {
+				if change := planStatementChange(v.state, &ddl.RecordLoss{TableUUID: tableUUID, Shard: g.shard, Position: position}); change != nil {
+					g.recordCoverage("recorded loss")
+					return v.applyChange(change)
+				}
+				return nil
+			})
+		}
+	}
 }
 
 func (w *world) checkFinalTokens() {

@@ -87,6 +87,7 @@ func (o *oracle) observeNewGroup(n *node) {
 
 func (o *oracle) observeCommand(command *replication.RestoreCommand) {
 	o.flags.AssumeLost, o.flags.FromParts = o.flags.AssumeLost|command.AssumeLost, o.flags.FromParts || command.FromParts
+	o.flags.Choice.KeepsOthers = o.flags.Choice.KeepsOthers || command.Choice.KeepsOthers
 	if command.KeptHistory != 0 {
 		o.flags.AssumeLost |= manifest.AllReplicas &^ command.KeptHistory
 	}

@@ -1,8 +1,13 @@
 package simulation
 
 import (
+	"time"
+
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/growth"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 var growthScenarios = []scenario{
@@ -12,6 +17,7 @@ var growthScenarios = []scenario{
 	{name: "reload-during-query", run: runReloadDuringQuery},
 	{name: "salvage-of-moved-token", holdsInserts: true, run: runSalvageOfMovedToken},
 	{name: "late-disk-of-added-shard", holdsInserts: true, run: runLateDiskOfAddedShard},
+	{name: "second-fork-of-former-home", holdsInserts: true, destroysRows: true, run: runSecondForkOfFormerHome},
 }
 
 const (
@@ -33,6 +39,8 @@ var growthMutations = []mutation{
 	{"growth-stale-read", "reload-during-query", inTwoHomes, []edit{{growthPath, "case plannedDropVersion > logged.LastDropVersion:", "case false:"}}},
 	{"growth-salvage", "salvage-of-moved-token", inTwoHomes, []edit{{"protocol/replay/classify.go", "if history.hasMoved(candidate) {", "if false {"}}},
 	{"growth-present-home", "late-disk-of-added-shard", inTwoHomes, []edit{{growthPath, "return others != nil", "return false"}}},
+	{"growth-second-fork", "second-fork-of-former-home", inTwoHomes, []edit{{"protocol/inventory/unproven.go", "state.LacksRecordedLoss(table) && mayLackDrops", "false"}}},
+	{"growth-loss-record", "second-fork-of-former-home", inTwoHomes, []edit{{"protocol/reservation/roles.go", " || !shard.State.HasLoss() {", " || true {"}}},
 	{"growth-replay", "salvage-of-moved-token", inTwoHomes, []edit{{growthPath, "return slices.Delete(homes, index, index+1)", "return nil"}}},
 }
 
@@ -108,32 +116,30 @@ func runReloadDuringQuery(s *script, r1, r2, r3 *node) {
 	s.runFor(deliveryTime)
 }
 
+// loseMovedTokens saves count inserts whose tokens then move, and continues the shard without them. Only holder, which stays down, has them.
+func (s *script) loseMovedTokens(count int, erased, holder, survivor *node) (lost []*insert) {
+	survivor.crash()
+	for range count {
+		lost = append(lost, s.retryToken(s.createMovingToken("1")))
+	}
+	s.execute(addShard)
+	holder.crash()
+	s.wipeRegistry("")
+	s.restartWithDisk(erased, newDisk())
+	survivor.start()
+	s.assumeLost(survivor, erased, holder)
+	return lost
+}
+
 // A fork loses two inserts whose tokens then move. The client repeats one, and the operator has to replay the other.
 func runSalvageOfMovedToken(s *script, r1, r2, r3 *node) {
-	r3.crash()
-	retried := s.retryToken(s.createMovingToken("1"))
-	s.retryToken(s.createMovingToken("1"))
-	s.execute(addShard)
-	r2.crash()
-	s.wipeRegistry("")
-	s.restartWithDisk(r1, newDisk())
-	r3.start()
-	s.assumeLost(r3, r1, r2)
-	s.retryToken(retried)
+	s.retryToken(s.loseMovedTokens(2, r1, r2, r3)[0])
 	r2.start()
 }
 
 // Each home loses its attempt of a token in a fork. The operator replays the first, and only then does the disk with the second return.
 func runLateDiskOfAddedShard(s *script, r1, r2, r3 *node) {
-	r3.crash()
-	moved := s.retryToken(s.createMovingToken("1"))
-	s.execute(addShard)
-	r2.crash()
-	s.wipeRegistry("")
-	s.restartWithDisk(r1, newDisk())
-	r3.start()
-	s.assumeLost(r3, r1, r2)
-
+	moved := s.loseMovedTokens(1, r1, r2, r3)[0]
 	added := &script{s.groups[1]}
 	s.retryToken(s.createMovingToken("2"))
 	added.waitForSync(added.nodes[:]...)
@@ -158,4 +164,23 @@ func runLateDiskOfAddedShard(s *script, r1, r2, r3 *node) {
 		return len(r2.disk.held) == 0
 	})
 	added.restartWithDisk(holder, lateDisk)
+}
+
+// A second forced restore adopts the history that the first has abandoned, after the retry of its insert has reached the added shard.
+func runSecondForkOfFormerHome(s *script, r1, r2, r3 *node) {
+	moved := s.loseMovedTokens(1, r1, r2, r3)[0]
+	s.waitFor("the added shard has started", func() bool { return s.catalog.committed.tables[1].IsStarted })
+	for _, n := range s.nodes { // The retry is ready before the catalog can record the loss.
+		n.catalogDownUntil = s.now + time.Second
+	}
+	s.retryToken(moved)
+	s.isChoiceScripted = true
+	r3.crash()
+	s.wipeRegistry("")
+	s.restartWithDisk(r1, newDisk())
+	r2.start()
+	s.setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r3.replica), Choice: inventory.Choice{OmittedPartitions: []string{"1"}}}, r2)
+	s.elect(r2, r1)
+	s.setCommand(nil, r2)
+	s.restartWithDisk(r3, newDisk())
 }

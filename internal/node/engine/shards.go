@@ -7,13 +7,35 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
-// shardCheckTimeout bounds the wait of ADD SHARDS for a shard that does not answer.
-const shardCheckTimeout = 10 * time.Second
+const (
+	// shardCheckTimeout bounds the wait of ADD SHARDS for a shard that does not answer.
+	shardCheckTimeout = 10 * time.Second
+	lossCheckInterval = 500 * time.Millisecond
+)
+
+// RunLossRecords records in the catalog the forced restores of the grown tables that this node leads, until ctx ends. See manifest.Table.LossPosition.
+func (e *Engine) RunLossRecords(ctx context.Context) {
+	for wait.Sleep(ctx, lossCheckInterval) {
+		for _, table := range e.config.Catalog.GetState().ListStoredTables() {
+			if table.Growths == nil {
+				continue
+			}
+			if position, isNeeded := e.config.Host.FindUnrecordedLoss(table.UUID); isNeeded {
+				recordContext, cancel := context.WithTimeout(ctx, shardCheckTimeout)
+				err := e.config.Catalog.Execute(recordContext, &ddl.RecordLoss{TableUUID: table.UUID, Shard: e.node.Shard, Position: position}, "")
+				if cancel(); err != nil && ctx.Err() == nil {
+					e.config.Logger.Warn("moved tokens wait until the catalog has recorded a forced restore", "table", ddl.GetName(table).String(), "error", err)
+				}
+			}
+		}
+	}
+}
 
 // addShards runs ALTER TABLE ... ADD SHARDS.
 func (x *execution) addShards(ctx context.Context, statement *sql.AlterTable) error {

@@ -32,22 +32,35 @@ func listUnproven(state *manifest.Manifest, findDoubt func(MissingPart) manifest
 // mayLackDrops says that a forced restore can have given up drops by the TTL.
 func ListUnprovenAfterDDL(state *manifest.Manifest, table *manifest.Table, mayLackDrops bool) []UnprovenPart {
 	isForeign, mayHaveExpired := state.HasForeignGeneration(table), mayLackDrops && state.Version < table.TTLReplacedAt
-	if !isForeign && !mayHaveExpired {
+	mayBeInOtherHome := state.LacksRecordedLoss(table) && mayLackDrops
+	if !isForeign && !mayHaveExpired && !mayBeInOtherHome {
 		return nil
 	}
 	return listUnproven(state, func(part MissingPart) manifest.Doubt {
-		switch {
+		switch isDetached := part.Max <= state.Partitions[part.Partition].DetachedThrough; {
 		case isForeign && table.HasOperationOn(part.Partition):
 			return manifest.HaveNoOrder
-		case !mayHaveExpired:
+		case !isDetached && table.GetVisibility(part.Partition, state.Version) == manifest.Dropped:
 			return manifest.NoDoubt
+		case mayHaveExpired:
+			return manifest.MayHaveExpired
+		case mayBeInOtherHome && !manifest.IsQueuePartition(part.Partition):
+			return manifest.MayBeInOtherHome
 		}
-		isDetached := part.Max <= state.Partitions[part.Partition].DetachedThrough
-		if !isDetached && table.GetVisibility(part.Partition, state.Version) == manifest.Dropped {
-			return manifest.NoDoubt
-		}
-		return manifest.MayHaveExpired
+		return manifest.NoDoubt
 	})
+}
+
+// ListPartsOfAbandonedGrowth returns the parts of state if its shard was added by DDL that an operator has given up, and table adds it
+// again. The former homes have taken its tokens meanwhile, so only salvage may return those rows.
+func ListPartsOfAbandonedGrowth(state *manifest.Manifest, table *manifest.Table) (losses []Loss) {
+	if state.Version >= table.StartVersion || state.NeedsInspection() {
+		return nil
+	}
+	for _, part := range listUnproven(state, func(MissingPart) manifest.Doubt { return manifest.MayBeInOtherHome }) {
+		losses = append(losses, Loss{MissingPart: part.MissingPart, LostRowCount: part.RowCount})
+	}
+	return losses
 }
 
 // ListUnproven returns the parts of state, a history from part files, whose fate their records and table do not determine.
@@ -56,6 +69,9 @@ func (i *Inspection) ListUnproven(state *manifest.Manifest, table *manifest.Tabl
 	for index, file := range i.Files {
 		part := findExpectedRange(state, file.GetRange())
 		doubts[part] = cmp.Or(doubts[part], table.FindPartDoubt(file.GetRange(), file.Epoch, i.Versions[index]), i.Doubts[part])
+		if (state.LacksRecordedLoss(table) || i.Versions[index] < table.StartVersion) && !manifest.IsQueuePartition(file.Partition) {
+			doubts[part] = cmp.Or(doubts[part], manifest.MayBeInOtherHome)
+		}
 	}
 	// A record in a merged part has only the block range of that part, so an overlap does not prove a single attempt.
 	if len(i.hasUnknownAssignment) > 0 && i.CanKeyVary != nil && i.CanKeyVary(table.Definition) {

@@ -16,6 +16,7 @@ const (
 	PrecedeOperations Doubt = "precede the oldest drop and detach that the catalog has kept"
 	HaveNoOrder       Doubt = "have no known order with a drop, detach or attach, because two runs of --abandon-ddl did not know of each other"
 	MayBePartial      Doubt = "can belong to inserts whose other partitions are lost"
+	MayBeInOtherHome  Doubt = "can have been stored again in another shard, while an earlier forced restore had given them up"
 	MayMixAttempts    Doubt = "can belong to inserts of an earlier release of which two attempts have each written some partitions"
 )
 

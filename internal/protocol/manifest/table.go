@@ -39,6 +39,11 @@ type Table struct {
 	Shard   int
 	Streams schema.StreamCatalog
 	Views   Views
+	// HasGrown says that the table has got more shards. StartVersion is the version that has added this one, or 0.
+	HasGrown     bool
+	StartVersion uint64
+	// LossPosition, if not zero, is of this shard's history, after its last forced restore or void. See Manifest.HasUnrecordedLoss.
+	LossPosition Position
 }
 
 // GetGenerationID returns the last of GenerationIDs, or 0.

@@ -41,6 +41,11 @@ func (g *Group) ListUnproven() []inventory.UnprovenPart {
 	return g.leadership.table.unproven
 }
 
+// FindUnrecordedLoss returns the manifest.Table.LossPosition that the catalog needs, if this replica leads. No unproven part is undecided then.
+func (g *Group) FindUnrecordedLoss() (_ manifest.Position, isNeeded bool) {
+	return g.manifest.Head.Position, g.leadership != nil && g.leadership.isServing() && g.manifest.IsAt(g.table) && !g.manifest.IsUncertain && g.manifest.HasUnrecordedLoss(g.table)
+}
+
 func (g *Group) getChoice() inventory.Choice {
 	if g.election.command == nil {
 		return inventory.Choice{}
@@ -50,6 +55,10 @@ func (g *Group) getChoice() inventory.Choice {
 
 // planUnproven returns the voids that the pending command asks for before the next change. If it leaves a part undecided, it returns all unproven parts instead.
 func (g *Group) planUnproven() (voids []manifest.Void, unproven []inventory.UnprovenPart) {
+	if losses := inventory.ListPartsOfAbandonedGrowth(g.manifest, g.table); losses != nil {
+		g.logEvent("the shard is added again after --abandon-ddl, so its %d parts go to salvage", len(losses))
+		return inventory.PlanVoid(losses), nil
+	}
 	var parts []inventory.UnprovenPart
 	if g.manifest.NeedsInspection() {
 		parts = g.indexing.inspection.ListUnproven(g.manifest, g.table)

@@ -75,6 +75,9 @@ func (t *Tickets) Reserve(shard Shard, request *Request) (Grant, *Refusal) {
 			return Grant{}, refusal
 		}
 	}
+	if refusal = checkLookup(shard, request, grant.Verdicts); refusal != nil {
+		return Grant{}, refusal
+	}
 	if refusal = t.applyRole(request, grant.Verdicts); refusal != nil {
 		return Grant{}, refusal
 	}

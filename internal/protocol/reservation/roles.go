@@ -5,6 +5,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
@@ -23,6 +24,20 @@ const (
 	// Grant.SalvageLookupTicket of the shard that gets the rows remains what it was before the lookup.
 	RetryLookup
 )
+
+// checkLookup refuses to tell another home that a token is absent, until the catalog has recorded that the history can have lost it.
+func checkLookup(shard Shard, request *Request, verdicts []manifest.Verdict) *Refusal {
+	if request.Role != RetryLookup && request.Role != SalvageLookup || !shard.State.HasLoss() {
+		return nil
+	}
+	for index, block := range request.Blocks {
+		if verdicts[index].Kind == manifest.NewBlock && identity.GetKind(block) == identity.Token &&
+			(shard.Table.Version < shard.State.Version || shard.State.HasUnrecordedLoss(shard.Table)) {
+			return &Refusal{Code: errcode.TableIsReadOnly, Message: "the shard waits for the catalog to record its forced restore", IsTransient: true}
+		}
+	}
+	return nil
+}
 
 // applyRole enforces the role of request, whose blocks have verdicts, before it gets the next ticket.
 func (t *Tickets) applyRole(request *Request, verdicts []manifest.Verdict) *Refusal {

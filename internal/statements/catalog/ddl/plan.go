@@ -79,6 +79,8 @@ func Plan(state *State, request Request) (Entry, error) {
 		err = p.deleteRows(statement)
 	case *ExpireRows:
 		err = p.expireRows(statement)
+	case *RecordLoss:
+		p.recordLoss(statement)
 	case *FinishDeletes:
 		p.finishDeletes(statement)
 	case *SetBackupDestination:

@@ -13,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/growth"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/membership"
 	"lodestone.example/lodestone.git/internal/sql"
@@ -56,6 +57,8 @@ type Table struct {
 	TTLReplacedAt   uint64                  `json:"-"`
 	// DetachedRows holds the records by shard. Only a table with OperationsAfter has any. A Change adds them separately.
 	DetachedRows map[int]*manifest.DetachedRows `json:"-"`
+	// LossPositions holds each manifest.Table.LossPosition, by shard. A Change adds them separately.
+	LossPositions map[int]manifest.Position `json:"-"`
 	// PassedFenceVersion is a version whose fence all shards have passed, or 0. See window.IsFenceInWindow.
 	PassedFenceVersion uint64 `json:"passed_fence_version,omitempty"`
 	// KafkaPassword and IsStopped belong to a Kafka table, and KafkaTopics, by MakeKafkaTopicKey, to the target of its view.
@@ -90,6 +93,7 @@ func (t *Table) BuildGroupTable(shard int) *manifest.Table {
 		IsStarted: t.IsStarted(shard), IsTTLSuspended: t.IsTTLSuspended, GenerationIDs: t.GenerationIDs,
 		ForeignVersions: t.ForeignVersions, TTLReplacedAt: t.TTLReplacedAt,
 		DetachedRows: t.DetachedRows[shard], Shard: shard, Streams: t.Definition.GetStreamCatalog(), Views: describeViews(t.Definition),
+		HasGrown: t.Definition.Growths != nil, StartVersion: growth.GetStartVersion(t.Definition, shard), LossPosition: t.LossPositions[shard],
 	}
 }
 
