@@ -63,7 +63,7 @@ func isFixedWidth(t *column.Type) bool {
 // getLocalDeleteVersion returns the part.Summary.LocalDeleteVersion of the output.
 func (m *merger) getLocalDeleteVersion() uint64 {
 	switch {
-	case m.options.InsertVersion != 0: // Every replica gets the same file.
+	case m.options.InsertVersion != 0 || m.options.SourceTableUUID != "": // Every replica gets the same file.
 		return 0
 	case m.hasDeletedRows:
 		return max(m.options.Deletes.Version, m.sourceDeleteVersion)
