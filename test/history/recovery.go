@@ -101,18 +101,29 @@ func (r *runner) waitForReplicas(ctx context.Context) error {
 			if err := r.sendProbe(ctx, target, source).getError(); err != nil {
 				return fmt.Errorf("insert into %s: %w", source.name, err)
 			}
-			passed, err := r.sendStatement(ctx, target, Statement{Kind: Maintenance, Table: source.name,
-				Text: "CHECK TABLE " + source.name + " SETTINGS check_query_single_value_result = 1"})
-			if err != nil || passed != "1" {
-				return errors.Join(err, fmt.Errorf("CHECK TABLE %s on %s returned %q, expected 1", source.name, target.Name, passed))
+			if err := r.checkParts(ctx, target, source); err != nil {
+				return err
 			}
-			_, err = r.sendStatement(ctx, target, Statement{Kind: Maintenance, Table: source.name, Text: "SYSTEM SYNC REPLICA " + source.name})
+			_, err := r.sendStatement(ctx, target, Statement{Kind: Maintenance, Table: source.name, Text: "SYSTEM SYNC REPLICA " + source.name})
 			if err != nil || source != r.tables[0] {
 				return err
 			}
 			return r.checkNodeState(ctx, target)
 		})
 	})
+}
+
+// checkParts names the first part that fails CHECK TABLE.
+func (r *runner) checkParts(ctx context.Context, target *node, source *table) error {
+	rows, err := r.sendStatement(ctx, target, Statement{Kind: Maintenance, Table: source.name,
+		Text: "CHECK TABLE " + source.name + " SETTINGS check_query_single_value_result = 0"})
+	for row := range strings.Lines(rows) {
+		if _, result, _ := strings.Cut(row, "\t"); !strings.HasPrefix(result, "1") {
+			r.logEvent("CHECK TABLE %s on %s: %q", source.name, target.Name, row)
+			return fmt.Errorf("CHECK TABLE %s on %s returned the row %q", source.name, target.Name, row)
+		}
+	}
+	return err
 }
 
 type clusterStatus struct {
