@@ -10,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
 
 // TestSpilledQueries compares queries that exceed their memory limit. With several shards, the aggregations use the exchange.
@@ -25,9 +26,9 @@ func TestSpilledQueries(t *testing.T) {
 	forEachShardCount(t, func(t *testing.T, shardCount int, startCluster func() *clustertest.Cluster) {
 		engine, cluster := startReference(t, "CREATE TABLE visits "+columns+" ENGINE = Memory"), startCluster()
 		node := cluster.Nodes[0]
-		// Any replica can run a fragment.
+		// The coordinator can redirect its fragment, but only within its shard.
 		listSpilledBytes := func() (counters string) {
-			for _, replica := range cluster.Nodes {
+			for _, replica := range cluster.Nodes[:topology.ReplicaCount] {
 				counters += getSpilledBytes(t, replica) + "\n"
 			}
 			return counters

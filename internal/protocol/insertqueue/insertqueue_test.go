@@ -132,12 +132,13 @@ func TestWeakestShardOfSaturatedClusterIsNotSlow(t *testing.T) {
 		answers, otherAnswers []Answer
 		expected              bool
 	}{
-		"half the rate of the other":      {probe(2*busy, 0), probe(busy, 0), false},
-		"a fifth of the other's peak":     {probe(5*busy, 0), probe(busy, 5*time.Second), false},
-		"a ninth of the other's peak":     {probe(9*busy, 0), probe(busy, 5*time.Second), true},
-		"a ninth of an expired peak":      {probe(9*busy, 0), probe(busy, 2*peakDuration), false},
-		"a fifth of one usual connection": {probe(250*time.Millisecond, 0), nil, true},
-		"stalled":                         {probe(busy, time.Second), probe(busy, time.Second), true},
+		"half the rate of the other":         {probe(2*busy, 0), probe(busy, 0), false},
+		"a fifth of the other's peak":        {probe(5*busy, 0), probe(busy, 5*time.Second), false},
+		"a ninth of the other's peak":        {probe(9*busy, 0), probe(busy, 5*time.Second), true},
+		"a ninth of an expired peak":         {probe(9*busy, 0), probe(busy, 2*peakDuration), false},
+		"a fifth of one usual connection":    {probe(250*time.Millisecond, 0), nil, true},
+		"two thirds of one usual connection": {probe(75*time.Millisecond, 0), nil, false},
+		"stalled":                            {probe(busy, time.Second), probe(busy, time.Second), true},
 	} {
 		if actual := IsSlow(test.answers, test.otherAnswers, latencies.GetMinThroughput(now, 2)); actual != test.expected {
 			t.Errorf("%s: IsSlow = %v", name, actual)
