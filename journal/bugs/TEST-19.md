@@ -16,4 +16,4 @@ Their statements cannot be repeated, so they now have 8 or 10 s.
 **Result.** `test/restore` passed that run. `test/faults` passed on 3 cores with `-test.parallel 10`, which is twice its default.
 
 **Limit.** With 32 fault tests on 3 cores, in-process shards elected no leader within 60 s, and `CREATE TABLE` exceeded its 25 s, often with
-"another node is changing the catalog". By reading, each voter starts to record a new table's shards after about 1 s, and slow rounds then preempt each other. [Proposers that abort each other](../catalog-contention.md) has the trace and the fix.
+"another node is changing the catalog". By reading, each voter starts to record a new table's shards after about 1 s, and slow rounds then preempt each other. [Proposers that abort each other](../catalog-contention.md) has the trace and two fixes: the wait for a running round, and a queue.

@@ -111,10 +111,12 @@ type Catalog struct {
 	voterIndex  atomic.Int64 // Selects the voter that a node of another shard asks.
 
 	// These let a proposer wait for the round of another. See waitForRunningRounds.
-	lastPromise    atomic.Pointer[promise]
-	runningBallot  atomic.Pointer[consensus.Ballot]
-	reportDuration atomic.Int64 // See getReportDuration.
-	conflictCount  atomic.Int64 // See backOff.
+	lastPromise       atomic.Pointer[promise]
+	runningBallot     atomic.Pointer[consensus.Ballot]
+	reportDuration    atomic.Int64 // See getReportDuration.
+	conflictCount     atomic.Int64 // See backOff.
+	voteWriteDuration atomic.Int64 // Of the last write of the vote file.
+	queue             proposerQueue
 
 	// acceptorMutex serializes changes of acceptor with their writes. It is locked before installMutex.
 	acceptorMutex sync.Mutex
@@ -161,7 +163,7 @@ func load(config Config, environment environment) (_ *Catalog, err error) {
 	c := &Catalog{
 		config: config, environment: environment, startTime: time.Now(), files: files{fs: config.FS, directory: config.Directory},
 		hasCaughtUp: make(chan struct{}), startedGroups: map[string]startedGroup{}, divergedNodes: map[string]int{},
-		sweepRequests: make(chan struct{}, 1), commitSlot: make(chan struct{}, 1),
+		sweepRequests: make(chan struct{}, 1), commitSlot: make(chan struct{}, 1), queue: proposerQueue{numbers: map[string]int64{}},
 	}
 	c.node, _ = config.Topology.FindNode(config.NodeName)
 	c.voterIndex.Store(int64(c.node.Shard*topology.ReplicaCount + c.node.Replica))

@@ -65,13 +65,21 @@ func (c *Catalog) waitForRound(ctx context.Context, nodeName string, ballot cons
 		case report.RunningBallot != ballot:
 			return isObsolete
 		}
-		select {
-		case <-local.replaced:
-		case <-time.After(roundPollInterval + c.environment.generateJitter(roundPollInterval+c.getReportDuration())):
-		case <-ctx.Done():
+		if !c.waitForNextPoll(ctx, local) {
 			return true
 		}
 	}
+}
+
+// waitForNextPoll returns false if local is replaced first, or ctx ends.
+func (c *Catalog) waitForNextPoll(ctx context.Context, local *localCopy) bool {
+	select {
+	case <-time.After(roundPollInterval + c.environment.generateJitter(roundPollInterval+c.getReportDuration())):
+		return true
+	case <-local.replaced:
+	case <-ctx.Done():
+	}
+	return false
 }
 
 // backOff sleeps after a conflict, unless an entry is committed first. The other round needs about roundDuration too, whatever
@@ -108,7 +116,7 @@ func (c *Catalog) requestProposerReport(ctx context.Context, nodeName string) *c
 	ctx, cancel := context.WithTimeout(ctx, c.getProposerTimeout())
 	defer cancel()
 	reports, _ := c.gatherReports(ctx, 1, reportTimeout, func(ctx context.Context, _ int) (*consensus.Report, error) {
-		return c.environment.report(ctx, nodeName, &struct{}{})
+		return c.requestReport(ctx, nodeName)
 	}, func([]consensus.Report) bool { return false })
 	if len(reports) == 0 {
 		return nil

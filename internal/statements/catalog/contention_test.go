@@ -1,6 +1,9 @@
 package catalog
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // starvedLatency makes a round take several times proposerTimeout.
 const starvedLatency = 400 * time.Millisecond
@@ -36,6 +39,41 @@ func runSlowRoundsOfOneStatement(s script) {
 func runSlowRoundsOfManyProposers(s script) {
 	s.start()
 	s.executeWithSlowRounds(addColumnKind, 2*time.Minute, s.nodes)
+}
+
+// Each node begins its statement while the earlier ones still wait.
+func runStatementsCommitInOrder(s script) {
+	s.start()
+	s.extraLatency = starvedLatency / 4
+	var statements []*statement
+	for _, n := range slices.Backward(s.nodes) {
+		started := n.process.startStatement(addColumnKind, firstTable, time.Minute)
+		started.mustSucceed, statements = true, append(statements, started)
+		s.advanceClock(starvedLatency / 2)
+	}
+	s.advanceClock(time.Minute)
+	s.extraLatency = 0
+	var indexes []uint64
+	for _, started := range statements {
+		for _, entry := range s.findEntries(started) {
+			indexes = append(indexes, entry.Head.Index)
+		}
+	}
+	if len(indexes) != len(statements) || !slices.IsSorted(indexes) {
+		s.fail("%d statements have the indexes %v, expected them in ascending order", len(statements), indexes)
+	}
+}
+
+// The first statement repeats its attempts until its timeout, and must not keep the front of the queue meanwhile.
+func runFirstInQueueLacksRegistry(s script) {
+	first, second, _ := s.start()
+	first.lacksEtcdUntil = time.Now().Add(outageTime)
+	first.process.startStatement(addColumnKind, firstTable, outageTime)
+	s.advanceClock(100 * time.Millisecond)
+	later := second.process.startStatement(addColumnKind, firstTable, outageTime)
+	if s.advanceClock(unavailableTimeout / 2); !later.hasSucceeded() {
+		s.fail("%s has not succeeded within %s: %v", later.text, unavailableTimeout/2, later.err)
+	}
 }
 
 // The others wait only for a proposer that answers.

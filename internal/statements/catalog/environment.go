@@ -17,7 +17,7 @@ type call[Request, Response any] func(ctx context.Context, nodeName string, requ
 
 // environment holds the calls to other nodes and the randomness. With Config, it is all that the simulator replaces.
 type environment struct {
-	report       call[struct{}, consensus.Report]
+	report       call[reportRequest, consensus.Report]
 	prepare      call[consensus.PrepareRequest, consensus.Report]
 	accept       call[consensus.AcceptRequest, struct{}]
 	fetch        call[fetchRequest, fetchResponse]
@@ -37,7 +37,7 @@ type environment struct {
 }
 
 var (
-	reportMethod  = peer.NewMethod[struct{}, consensus.Report]("catalog.report")
+	reportMethod  = peer.NewMethod[reportRequest, consensus.Report]("catalog.report")
 	prepareMethod = peer.NewMethod[consensus.PrepareRequest, consensus.Report]("catalog.prepare")
 	acceptMethod  = peer.NewMethod[consensus.AcceptRequest, struct{}]("catalog.accept")
 	fetchMethod   = peer.NewMethod[fetchRequest, fetchResponse]("catalog.fetch")

@@ -168,19 +168,24 @@ var errBarrierNeeded = errors.New("an earlier statement can be undecided")
 
 // commit appends the change that plan returns, at most once. After an error, isProposed says whether that can still happen.
 func (c *Catalog) commit(ctx context.Context, checkClient func() error, plan planFunction) (isProposed bool, err error) {
+	t := &transaction{Catalog: c, checkClient: checkClient, plan: plan}
+	t.takeTicket(ctx)
 	select {
 	case c.commitSlot <- struct{}{}:
-		defer func() { <-c.commitSlot }()
+		defer func() {
+			c.queue.publishNumber(0, 0)
+			<-c.commitSlot
+		}()
 	case <-ctx.Done():
 	}
 	if err := ctx.Err(); err != nil {
 		return false, fmt.Errorf("wait for other DDL: %w", err)
 	}
-	t := &transaction{Catalog: c, checkClient: checkClient, plan: plan}
+	t.yieldNearDeadline()
 	for progressTime := time.Now(); ; {
 		earlier := c.current.Load()
 		retryContext, cancel := context.WithTimeout(ctx, unavailableTimeout)
-		err := c.retry(retryContext, 200*time.Millisecond, t.attemptCommit)
+		err := c.retry(retryContext, 200*time.Millisecond, t.attemptInOrder)
 		cancel()
 		if c.current.Load() != earlier {
 			progressTime = time.Now()
@@ -197,6 +202,8 @@ type transaction struct {
 	*Catalog
 	checkClient func() error
 	plan        planFunction
+	ticket      ticket
+	deadline    time.Time // Of the caller. Zero if it has none.
 	// proposed can be committed by any round. The change is not planned again until another entry has taken its index.
 	proposed *consensus.Entry
 	// barrierHead is the first confirmed head that needed a barrier. No earlier proposal has a later parent.
@@ -220,7 +227,10 @@ func (t *transaction) attemptCommit(ctx context.Context) error {
 		}
 		proposal = consensus.EncodeEntry(t.newEntry(local.history, change))
 	}
-	o, err := t.observe(ctx, t.listCandidates(), consensus.Voters.HasVerifiedWriteQuorum)
+	o, err := t.observeInOrder(ctx)
+	if errors.Is(err, errWaitedInQueue) {
+		return err
+	}
 	if err == nil {
 		p := &proposer{Catalog: t.Catalog, observation: o, proposal: proposal, checkClient: t.checkClient}
 		err = p.run(ctx)
@@ -244,16 +254,19 @@ func (t *transaction) attemptCommit(ctx context.Context) error {
 // runBarrier returns nil once no proposal from before the transaction can follow the confirmed head. A confirmation does not show
 // that: a proposal can be in the witness alone, on its way there, or on a node that does not answer.
 func (t *transaction) runBarrier(ctx context.Context, head consensus.Head) error {
-	if t.barrierHead = cmp.Or(t.barrierHead, head); t.barrierHead != head {
+	if t.barrierHead == (consensus.Head{}) {
+		t.barrierHead = head
+		t.deferBarrier()
+	} else if t.barrierHead != head {
 		return nil
 	}
-	o, err := t.observe(ctx, t.listCandidates(), consensus.Voters.HasVerifiedWriteQuorum)
+	o, err := t.observeInOrder(ctx)
 	if err == nil && o.History.GetHead() == head {
 		o.IsBarrier = true
 		err = (&proposer{Catalog: t.Catalog, observation: o}).run(ctx)
 	}
 	if t.current.Load().history.GetHead() != head {
-		return consensus.ErrConflict
+		return cmp.Or(err, consensus.ErrConflict)
 	}
 	return err
 }

@@ -65,7 +65,7 @@ func (c *Catalog) readFirstShardCount(ctx context.Context) int {
 func (c *Catalog) readShardCount(ctx context.Context, nodeName string) int {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	if report, err := c.environment.report(ctx, nodeName, &struct{}{}); err == nil {
+	if report, err := c.requestReport(ctx, nodeName); err == nil {
 		return report.ShardCount
 	}
 	return 0

@@ -100,7 +100,7 @@ func (c *Catalog) newReportTree() fanout.Tree[consensus.Report] {
 	return fanout.Tree[consensus.Report]{
 		Timeout: reportTimeout, IsSuspected: c.environment.isSuspected,
 		CallNode: func(ctx context.Context, nodeName string) (*consensus.Report, error) {
-			return c.environment.report(ctx, nodeName, &struct{}{})
+			return c.requestReport(ctx, nodeName)
 		},
 		CallRelay: func(ctx context.Context, relayName string, nodeNames []string) (*[]*consensus.Report, error) {
 			return c.environment.reportGroup(ctx, relayName, &fanout.Request[struct{}]{Nodes: nodeNames})

@@ -56,7 +56,7 @@ func (c *Catalog) listRestoreRelays(absentVoters []string) []topology.Node {
 
 func (c *Catalog) handleRestoreRelay(ctx context.Context, request *restoreRelayRequest) (*shard.RestoreResponse, error) {
 	reports, _ := c.gatherReports(ctx, len(request.AbsentVoters), reportTimeout, func(ctx context.Context, index int) (*consensus.Report, error) {
-		return c.environment.report(ctx, request.AbsentVoters[index], &struct{}{})
+		return c.requestReport(ctx, request.AbsentVoters[index])
 	}, func([]consensus.Report) bool { return true })
 	if len(reports) == 0 {
 		return nil, fmt.Errorf("the relay reaches none of the voters %q", request.AbsentVoters)

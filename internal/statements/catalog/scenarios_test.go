@@ -46,6 +46,8 @@ var scenarios = []struct {
 	{"every-node-proposes", clusterSize{8, 8}, false, runEveryNodeProposes},
 	{"slow-rounds-of-one-statement", clusterSize{4, 4}, false, runSlowRoundsOfOneStatement},
 	{"slow-rounds-of-many-proposers", clusterSize{4, 4}, false, runSlowRoundsOfManyProposers},
+	{"statements-commit-in-order", clusterSize{4, 4}, false, runStatementsCommitInOrder},
+	{"first-in-queue-lacks-registry", clusterSize{3, 3}, false, runFirstInQueueLacksRegistry},
 	{"proposer-is-frozen", clusterSize{3, 3}, false, runProposerIsFrozen},
 	{"proposer-is-cut-off", clusterSize{1, 1}, false, runProposerIsCutOff},
 	{"proposer-dies-between-entries", clusterSize{1, 1}, false, runProposerDiesBetweenEntries},
@@ -522,7 +524,7 @@ func runNewVoters(s script) {
 	s.delayRequest = func(source, target *simulatedNode, request any) time.Duration {
 		accept, isAccept := request.(*consensus.AcceptRequest)
 		_, isFetch := request.(*fetchRequest)
-		_, isReport := request.(*struct{})
+		_, isReport := request.(*reportRequest)
 		_, isNotification := request.(*notifyRequest)
 		if (isAccept && accept.Vote.Entry != nil || isNotification && source.Shard > 1) && target.Shard == 1 || (isFetch || isReport) && source.Shard == 1 && target.Shard > 1 {
 			return outageTime
@@ -562,18 +564,31 @@ func (s script) writeLegacyCatalogs(versions ...int) {
 	}
 }
 
-// Every node crashes at some file operation of the migration.
+// Every node crashes at some file operation of the migration. Version 7 is on one node only, so format 1 had not committed it.
+// The others may therefore migrate version 6, but only if that node is down after migrationTimeout.
 func runMigration(s script) {
 	s.writeLegacyCatalogs(5, 6, 6, 6, 7, 5)
+	holder, startTime := s.nodes[4], time.Now()
 	s.runUnlocked(s.startNodes)
 	for _, n := range s.nodes {
 		n.process.crashCountdown = 1 + s.createRandom(n.Name).IntN(24)
 	}
 	s.advanceClock(3 * outageTime)
+	hasDatabase := func(n *simulatedNode, name string) bool {
+		return n.process != nil && n.process.catalog.GetState().FindDatabase(name) != nil
+	}
+	isHolderOmitted := holder.process != nil && holder.process.startTime.Sub(startTime) >= migrationTimeout && hasDatabase(s.nodes[0], "d6")
 	for _, n := range s.nodes {
-		if _, err := n.disk.fs.Stat("/" + migration.FileName); err == nil || n.process == nil || n.process.catalog.GetState().FindDatabase("d7") == nil {
-			s.fail("%s has not migrated to the newest copy", n.Name)
+		expectedDatabase, expectsFile := "d7", isHolderOmitted && n == holder
+		if isHolderOmitted && n != holder {
+			expectedDatabase = "d6"
 		}
+		if _, err := n.disk.fs.Stat("/" + migration.FileName); (err == nil) != expectsFile || !hasDatabase(n, expectedDatabase) {
+			s.fail("%s has not migrated as expected: database %s, file of format 1 present: %t", n.Name, expectedDatabase, expectsFile)
+		}
+	}
+	if isHolderOmitted {
+		s.requireRefusal(s.nodes[0], "another history is on "+holder.Name)
 	}
 }
 

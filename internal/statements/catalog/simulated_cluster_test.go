@@ -93,6 +93,7 @@ type simulatedNode struct {
 	cutUntil         time.Time
 	side             int
 	reachesEtcdUntil time.Time // Although it is cut off.
+	lacksEtcdUntil   time.Time // Although it is not.
 	fullUntil        time.Time // Of the disk.
 }
 

@@ -193,7 +193,7 @@ func (c *simulatedCluster) copyWitnessBack(snapshot simulatedEtcd) {
 func callEtcd[T any](ctx context.Context, p *simulatedProcess, description string, handle func() T) (T, error) {
 	return callRemote(ctx, p, description, 0, func() (result T, err error) {
 		defer p.lock()()
-		if p.node.getSide() != 0 && time.Now().After(p.node.reachesEtcdUntil) || time.Now().Before(p.etcd.downUntil) {
+		if p.node.getSide() != 0 && time.Now().After(p.node.reachesEtcdUntil) || time.Now().Before(p.etcd.downUntil) || time.Now().Before(p.node.lacksEtcdUntil) {
 			return result, errUnreachable
 		}
 		return handle(), nil

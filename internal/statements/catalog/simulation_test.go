@@ -134,6 +134,14 @@ func runSchedule(t *testing.T, seed uint64) *oracle {
 				c.sendRandomRequest(random)
 			}
 		}
+		// Among other faults, only one schedule in seven of this profile reaches an adoption.
+		if c.profile.hasOperator && shardCount >= 3 {
+			time.Sleep(maximumFaultDuration)
+			unlock := c.lock()
+			c.forkHistory(random, pick(random, c.listMembers()...), statementTime)
+			unlock()
+			time.Sleep(maximumFaultDuration)
+		}
 	})
 }
 
@@ -268,16 +276,18 @@ func (c *simulatedCluster) injectFault(random *rand.Rand, n *simulatedNode) {
 			// The other shards go on without this one, whose operator takes them for lost.
 			c.cutOffFromNodes(duration, c.listReplicas(n.Shard)...)
 			c.runAfter(generateDuration(random, duration), func() { c.runRestore(n, shard.RestoreOptions{AbandonDDL: true}) })
-		}, func() {
-			// The same for long enough that they commit a statement first, so that the histories diverge.
-			c.cutOffFromNodes(maximumFaultDuration, c.listReplicas(n.Shard)...)
-			if p := pick(random, c.listMembers()...).process; p != nil && p.catalog != nil {
-				p.startStatement(createKind, "", statementTime)
-			}
-			c.runAfter(statementTime+duration/4, func() { c.runRestore(n, shard.RestoreOptions{AbandonDDL: true}) })
-		})
+		}, func() { c.forkHistory(random, n, statementTime+duration/4) })
 	}
 	pick(random, faults...)()
+}
+
+// forkHistory cuts off the shard of n. The others commit a statement, which the operator of n abandons after delay.
+func (c *simulatedCluster) forkHistory(random *rand.Rand, n *simulatedNode, delay time.Duration) {
+	c.cutOffFromNodes(maximumFaultDuration, c.listReplicas(n.Shard)...)
+	if p := pick(random, c.listMembers()...).process; p != nil && p.catalog != nil {
+		p.startStatement(createKind, "", statementTime)
+	}
+	c.runAfter(delay, func() { c.runRestore(n, shard.RestoreOptions{AbandonDDL: true}) })
 }
 
 // damageDiskWithinModel keeps to the fault model: an old disk is the only damaged one of its shard.

@@ -7,15 +7,42 @@ import (
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 )
 
-func (c *Catalog) handleReport(context.Context, *struct{}) (*consensus.Report, error) {
+type reportRequest struct {
+	// KnownBallot is that of a vote whose entry the caller has. A migrated catalog would otherwise fill every report with megabytes.
+	KnownBallot consensus.Ballot `cbor:"1,keyasint,omitzero"`
+}
+
+// requestReport returns the complete report of a node, and records its ticket.
+func (c *Catalog) requestReport(ctx context.Context, nodeName string) (*consensus.Report, error) {
+	request, known := &reportRequest{}, c.acceptor.Load().Record.Vote
+	if len(known.Entry) > 0 {
+		request.KnownBallot = known.Ballot
+	}
+	report, err := c.environment.report(ctx, nodeName, request)
+	if err != nil {
+		return nil, err
+	}
+	if report.OmitsKnownEntry {
+		report.Acceptor.Record.Vote.Entry, report.OmitsKnownEntry = known.Entry, false
+	}
+	c.queue.recordTicket(ticket{report.TicketNumber, nodeName})
+	return report, nil
+}
+
+func (c *Catalog) handleReport(_ context.Context, request *reportRequest) (*consensus.Report, error) {
 	// The acceptor is read first, so that the base of its vote is not after the head.
-	return c.buildReport(*c.acceptor.Load()), nil
+	report := c.buildReport(*c.acceptor.Load())
+	if vote := &report.Acceptor.Record.Vote; len(vote.Entry) > 0 && vote.Ballot == request.KnownBallot { // A ballot has only one entry.
+		vote.Entry, report.OmitsKnownEntry = nil, true
+	}
+	return report, nil
 }
 
 func (c *Catalog) buildReport(acceptor consensus.Acceptor) *consensus.Report {
 	report := &consensus.Report{
 		Node: c.node.Name, Shard: c.node.Shard, Position: c.current.Load().getPosition(), Acceptor: acceptor,
 		ShardCount: c.config.Topology.GetShardCount(), HasTables: c.hasTables, DivergedNodes: c.listDivergedNodes(),
+		TicketNumber: c.queue.getPublishedNumber(),
 	}
 	if acceptor.Record.Vote.Base != report.Position.Head {
 		report.Acceptor.Record.Vote.Entry = nil // Its index is decided.
@@ -56,7 +83,9 @@ func (c *Catalog) updateAcceptor(update func(consensus.Acceptor) (consensus.Acce
 	defer c.acceptorMutex.Unlock()
 	acceptor, err := update(*c.acceptor.Load())
 	if err == nil {
+		startTime := time.Now()
 		err = c.files.writeVote(acceptor.Record)
+		c.voteWriteDuration.Store(int64(time.Since(startTime)))
 	}
 	if err == nil {
 		c.acceptor.Store(&acceptor)

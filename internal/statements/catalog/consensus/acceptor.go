@@ -103,4 +103,8 @@ type Report struct {
 	// the node itself runs. They only keep rounds from preempting each other: safety does not depend on them.
 	Proposer      string `cbor:"9,keyasint,omitempty"`
 	RunningBallot Ballot `cbor:"10,keyasint,omitzero"`
+	// TicketNumber is its position in the queue of proposers, or 0. Safety does not depend on it either.
+	TicketNumber int64 `cbor:"11,keyasint,omitempty"`
+	// OmitsKnownEntry is set only in transit. It says that the vote has the entry which the request has named.
+	OmitsKnownEntry bool `cbor:"12,keyasint,omitempty"`
 }

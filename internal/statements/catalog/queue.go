@@ -1,0 +1,185 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
+)
+
+// Transactions propose in the order of their tickets, as in Lamport's bakery algorithm. The reports carry the tickets, so
+// the queue needs no leader. It only prevents conflicts: safety does not depend on it. See journal/catalog-contention.md.
+
+const (
+	// ticketLeaseFactor times getProposerTimeout is how long a transaction that is blocked, as by its disk, delays the later ones.
+	ticketLeaseFactor = 4
+	// From the front of the queue, a statement needs about this many round trips, and this many writes like that of a vote.
+	statementRoundTrips, statementWrites = 16, 5
+	// maximumTicketDelay is how long a transaction without a deadline lets later ones with a short timeout pass.
+	maximumTicketDelay = 10 * time.Second
+	// firstLateNumber is above every Unix time in nanoseconds. See yieldNearDeadline.
+	firstLateNumber = math.MaxInt64 / 2
+)
+
+// errWaitedInQueue says that an attempt has waited for an earlier ticket, and must be planned again.
+var errWaitedInQueue = fmt.Errorf("wait for earlier DDL: %w", consensus.ErrConflict)
+
+// ticket is a position in the queue. number is a Unix time in nanoseconds, so clock skew affects the order.
+type ticket struct {
+	number   int64
+	nodeName string
+}
+
+func (t ticket) precedes(other ticket) bool {
+	return cmp.Or(cmp.Compare(t.number, other.number), cmp.Compare(t.nodeName, other.nodeName)) < 0
+}
+
+// proposerQueue is this node's view of the queue. It is safe for concurrent use.
+type proposerQueue struct {
+	mutex sync.Mutex
+	// ownNumber is that of the transaction which holds commitSlot. Reports have it until leaseEnd.
+	ownNumber int64
+	leaseEnd  time.Time
+	numbers   map[string]int64 // From the last report of each other node that has a ticket.
+}
+
+// generateLastNumber returns a number behind every transaction that can still finish.
+func (q *proposerQueue) generateLastNumber() int64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	number := time.Now().UnixNano()
+	for _, other := range q.numbers {
+		if other < firstLateNumber {
+			number = max(number, other+1)
+		}
+	}
+	return number
+}
+
+func (q *proposerQueue) publishNumber(number int64, leaseDuration time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.ownNumber, q.leaseEnd = number, time.Now().Add(leaseDuration)
+}
+
+// getPublishedNumber returns 0 if this node is not in the queue.
+func (q *proposerQueue) getPublishedNumber() int64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if time.Now().Before(q.leaseEnd) {
+		return q.ownNumber
+	}
+	return 0
+}
+
+// recordTicket removes the node if the number is 0.
+func (q *proposerQueue) recordTicket(reported ticket) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if reported.number == 0 {
+		delete(q.numbers, reported.nodeName)
+	} else {
+		q.numbers[reported.nodeName] = reported.number
+	}
+}
+
+// findPredecessor returns the last ticket of another node before own.
+func (q *proposerQueue) findPredecessor(own ticket) (predecessor ticket, isFound bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for nodeName, number := range q.numbers {
+		if other := (ticket{number, nodeName}); nodeName != own.nodeName && other.precedes(own) && predecessor.precedes(other) {
+			predecessor, isFound = other, true
+		}
+	}
+	return predecessor, isFound
+}
+
+// takeTicket orders the transactions by their arrival plus half of their timeout. In the order of arrival, a few
+// that can wait long would make all with a short timeout fail.
+func (t *transaction) takeTicket(ctx context.Context) {
+	delay := maximumTicketDelay
+	if t.deadline, _ = ctx.Deadline(); !t.deadline.IsZero() {
+		delay = min(delay, time.Until(t.deadline)/2)
+	}
+	t.ticket = ticket{time.Now().Add(delay).UnixNano(), t.node.Name}
+}
+
+// deferBarrier lets other transactions pass, because one entry makes every waiting barrier unnecessary.
+func (t *transaction) deferBarrier() {
+	if t.ticket.number < firstLateNumber {
+		t.ticket.number += int64(maximumTicketDelay)
+	}
+}
+
+func (t *transaction) renewTicket() {
+	t.queue.publishNumber(t.ticket.number, ticketLeaseFactor*t.getProposerTimeout())
+}
+
+// yieldNearDeadline moves a transaction that will probably time out behind all others, except those with an earlier deadline.
+// Under overload, each would otherwise reach the front just before its deadline, and none would finish.
+func (t *transaction) yieldNearDeadline() {
+	neededDuration := statementRoundTrips*t.getReportDuration() + statementWrites*time.Duration(t.voteWriteDuration.Load())
+	if !t.deadline.IsZero() && time.Until(t.deadline) < neededDuration {
+		t.ticket.number = math.MaxInt64 - t.deadline.UnixNano()
+	}
+}
+
+// attemptInOrder is attemptCommit with its waits in the queue. A transaction that fails by itself moves to the end.
+func (t *transaction) attemptInOrder(ctx context.Context) error {
+	for {
+		t.renewTicket()
+		earlier := t.current.Load()
+		err := t.attemptCommit(ctx)
+		hasWaited := errors.Is(err, errWaitedInQueue)
+		if err != nil && !hasWaited && ctx.Err() == nil && t.current.Load() == earlier {
+			t.ticket.number = t.queue.generateLastNumber()
+			t.renewTicket()
+		}
+		if !hasWaited || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// observeInOrder returns the observation for a round, or errWaitedInQueue. The observation can reveal further tickets.
+func (t *transaction) observeInOrder(ctx context.Context) (o consensus.Observation, err error) {
+	if t.waitForPredecessors(ctx) {
+		return o, errWaitedInQueue
+	}
+	o, err = t.observe(ctx, t.listCandidates(), consensus.Voters.HasVerifiedWriteQuorum)
+	if err == nil && t.waitForPredecessors(ctx) {
+		return o, errWaitedInQueue
+	}
+	return o, err
+}
+
+// waitForPredecessors returns when no node that answers has an earlier ticket, or after the next entry, which can make
+// the transaction unnecessary. A transaction that has proposed does not wait, because its outcome is unknown.
+func (t *transaction) waitForPredecessors(ctx context.Context) (hasWaited bool) {
+	for local := t.current.Load(); t.proposed == nil; {
+		t.renewTicket()
+		predecessor, isFound := t.queue.findPredecessor(t.ticket)
+		if !isFound {
+			break
+		}
+		t.yieldNearDeadline()
+		report := t.requestProposerReport(ctx, predecessor.nodeName)
+		switch {
+		case ctx.Err() != nil:
+			return true
+		case report == nil:
+			t.queue.recordTicket(ticket{nodeName: predecessor.nodeName})
+			continue
+		}
+		if hasWaited = true; report.TicketNumber == predecessor.number && !t.waitForNextPoll(ctx, local) {
+			break
+		}
+	}
+	return hasWaited
+}
