@@ -41,6 +41,7 @@ const (
 	ConsumedIsPresent    Promise = "an answer has every record whose offset an earlier answer declared consumed"
 	MessageIsStoredOnce  Promise = "each committed message of a Kafka topic is stored once, and no other"
 	ViewIsExact          Promise = "a materialized view counts each saved insert once, also after its source has lost the rows"
+	ChangeKeepsValues    Promise = "each row counts once and keeps its values, before, while and after its columns get other names, types and defaults"
 	TokenOutlivesGrowth  Promise = "each token counts once in every read, before, while and after its table gets more shards"
 	ConflictIsKept       Promise = "a queued insert whose token has other values is kept as rejected, and no other insert is"
 	DeletedIsAbsent      Promise = "a delete removes the matching rows of every earlier insert, and nothing brings them back"
@@ -108,7 +109,7 @@ func Check(history *History) []Violation {
 	c.checkRestores()
 	c.checkFinalReads()
 	c.checkRejectedReads()
-	return slices.Concat(c.violations, checkStreams(history), checkKafka(history), checkViews(history), checkGrowth(history), checkDeletes(history))
+	return slices.Concat(c.violations, checkStreams(history), checkKafka(history), checkViews(history), checkGrowth(history), checkDeletes(history), checkColumnChanges(history))
 }
 
 func (c *checker) indexWrites() {

@@ -86,6 +86,13 @@ func (r *Report) CountEvents() map[string]int {
 		countReply("view read", read.Operation)
 		counts["final: view batches"] = max(counts["final: view batches"], len(read.Exact))
 	}
+	for _, insert := range r.History.ChangingInserts {
+		countReply("changing insert", insert.Operation)
+	}
+	for _, read := range r.History.ChangingReads {
+		countReply("changing read", read.Operation)
+		counts["final: changing batches"] = max(counts["final: changing batches"], len(read.Exact))
+	}
 	for _, insert := range r.History.GrowthInserts {
 		countReply("growth insert", insert.Operation)
 	}

@@ -66,6 +66,7 @@ type runner struct {
 	// definitionMutex is locked while --abandon-ddl would give up new DDL. DDL on the permanent tables needs a read lock.
 	definitionMutex     sync.RWMutex
 	deletableBatchCount atomic.Uint64
+	changing            changingTable
 	viewBatchCount      atomic.Uint64
 	isRecovering        atomic.Bool
 	// sparesRegistry is true in the rounds in which no read may be stale. It changes only while no fault is active.
@@ -159,6 +160,9 @@ func (r *runner) createTables(ctx context.Context) error {
 	}
 	if r.hasStreams() {
 		statements = append(statements, "CREATE TABLE IF NOT EXISTS "+r.getStreamTable()+" "+streamDefinition)
+	}
+	if r.hasStreams() {
+		statements = append(statements, "CREATE TABLE IF NOT EXISTS "+r.getChangingTable()+" "+changingTableDefinition)
 	}
 	if r.hasDeletes() {
 		statements = append(statements, "CREATE TABLE IF NOT EXISTS "+r.getDeleteTable()+" "+deleteTableDefinition)

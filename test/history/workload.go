@@ -111,6 +111,13 @@ func (r *runner) runClients(ctx context.Context) {
 			r.moveStream(ctx, random, r.getStreamTable(), "'"+formatStreamName(random.Uint64N(streamCount))+"'")
 		}))
 	}
+	if r.hasStreams() {
+		startClients(1, 16, 300*time.Millisecond, r.insertChangingBatch)
+		startClients(1, 4, 700*time.Millisecond, r.readRecentChangingBatches)
+		startClients(1, 1, 4*time.Second, skipWhileLocked(&r.definitionMutex, func(ctx context.Context, random *rand.Rand) {
+			_ = r.changeColumns(ctx, random) // Check judges the reply.
+		}))
+	}
 	if r.kafka != nil {
 		startClients(1, 4, 150*time.Millisecond, r.kafka.produceBatch)
 		startClients(1, 4, 500*time.Millisecond, r.kafka.readRecentRows)
