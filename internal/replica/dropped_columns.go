@@ -8,6 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -71,13 +72,13 @@ func (g *group) listFilesWithDroppedColumns(ctx context.Context, tableVersion ui
 
 // selectPartitions returns the partition of snapshot with partitionID, or all if that is empty.
 func selectPartitions(snapshot *part.Snapshot, partitionID string) []*part.Partition {
-	return slices.DeleteFunc(slices.Clone(snapshot.Partitions), func(partition *part.Partition) bool { return partitionID != "" && partition.ID != partitionID })
+	return slices.DeleteFunc(slices.Clone(snapshot.Partitions), func(partition *part.Partition) bool { return !manifest.SelectsPartition(partitionID, partition.ID) })
 }
 
 func (g *group) hasMergeFromBefore(start time.Time, partitionID string) (isRunning bool) {
 	g.runLocked(func() {
 		for target, running := range g.activities.merges {
-			isRunning = isRunning || running.startedAt.Before(start) && (partitionID == "" || target.Partition == partitionID)
+			isRunning = isRunning || running.startedAt.Before(start) && manifest.SelectsPartition(partitionID, target.Partition)
 		}
 	})
 	return isRunning

@@ -168,6 +168,9 @@ func (g *group) createSnapshot(position manifest.Position, options part.ReadOpti
 		return nil, errcode.New(errcode.AllReplicasAreStale, "replica %s is at schema version %d, and the query needs version %d",
 			g.host.node.Name, state.Version, max(options.MinimumVersion, 1))
 	}
+	if g.table.Replacements.Pending != nil && state.Version > g.table.Version { // A long change has applied its drops before its definition.
+		return nil, errcode.New(errcode.AllReplicasAreStale, "replica %s has logged only a part of the DDL after version %d", g.host.node.Name, g.table.Version)
+	}
 	if index = min(index, cmp.Or(options.MaximumIndex, index)); options.CheckIndex != nil {
 		if err := options.CheckIndex(index); err != nil {
 			return nil, err
@@ -193,6 +196,7 @@ func (g *group) createSnapshot(position manifest.Position, options part.ReadOpti
 
 // snapshotHints lets a snapshot reuse the work of the previous one. It holds no references to files.
 type snapshotHints struct {
+	table             *schema.Table
 	versions          []*partstore.PartitionVersion // Parallel to the partitions of the inventory at that time. Some can be nil.
 	inventoryVersions []uint64                      // A buffer.
 	// keyBounds belongs to partitionIDs.
@@ -213,19 +217,24 @@ func (h *snapshotHints) shareKeyBounds(snapshot *part.Snapshot) *part.KeyBoundsC
 func (g *group) acquirePartitions(index uint64, includesDetached bool) []*partstore.PartitionVersion {
 	state, hints := g.machine.Manifest(), &g.lastSnapshot
 	var previous []*partstore.PartitionVersion
-	if index == state.Index() && !includesDetached {
+	if index == state.Index() && !includesDetached && hints.table == g.table {
 		previous = hints.versions
 	}
 	hints.inventoryVersions = g.machine.Inventory().AppendVersions(hints.inventoryVersions[:0])
 	versions := g.files.ReacquirePartitions(previous, hints.inventoryVersions)
 	for position, id := range g.machine.Inventory().ListPartitions() {
-		if versions[position] == nil && !manifest.IsQueuePartition(id) {
+		if versions[position] == nil && !manifest.IsQueuePartition(id) && !g.isHiddenCopy(id) {
 			versions[position] = g.acquirePartition(state.Partitions[id], index, includesDetached)
 		}
 	}
 	clear(hints.versions)
-	hints.versions = append(hints.versions[:0], versions...)
+	hints.table, hints.versions = g.table, append(hints.versions[:0], versions...)
 	return slices.DeleteFunc(versions, func(version *partstore.PartitionVersion) bool { return version == nil })
+}
+
+// isHiddenCopy reports whether the partition id has the rows of an unfinished REPLACE PARTITION. It runs under the mutex.
+func (g *group) isHiddenCopy(id string) bool {
+	return g.table != nil && g.table.Replacements.IsHidden(manifest.GetCopyVersion(id))
 }
 
 // acquirePartition returns a reference to the files up to index, or nil if there are none. An unchanged
@@ -249,7 +258,10 @@ func (g *group) acquirePartition(expected *manifest.Partition, index uint64, inc
 	version := g.files.CreatePartition(expected.ID, served[start:end])
 	version.Partition.DetachedCount = detachedCount
 	if g.layout != nil && !manifest.IsQueuePartition(expected.ID) {
-		version.Partition.DeriveBounds = g.layout.GetPartitionBounds
+		tableLayout := g.layout
+		version.Partition.DeriveBounds = func(partitionID string, id schema.ColumnID) (minimum, maximum column.Vector, found bool) {
+			return tableLayout.GetPartitionBounds(manifest.TrimCopyPrefix(partitionID), id)
+		}
 	}
 	if isWhole {
 		g.files.CachePartition(version, inventoryVersion)

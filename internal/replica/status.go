@@ -150,7 +150,7 @@ func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 		status.MissingPartCount, status.MissingBytes = status.MissingPartCount+1, status.MissingBytes+missing.SizeBytes
 	}
 	for _, job := range files.ListMerges() {
-		if request.MergePartition != "" && job.Target.Partition != request.MergePartition {
+		if !manifest.SelectsPartition(request.MergePartition, job.Target.Partition) {
 			continue
 		}
 		status.PendingMergeCount++
@@ -230,12 +230,12 @@ func (h *Host) listParts(tableUUID, partitionID string, isDetached bool) []PartI
 		retained := g.files.PinRetained()
 		defer g.files.Unpin(retained)
 		files := g.machine.Inventory().ListPartitionFiles(partitionID)
-		if partitionID == "" {
+		if partitionID == "" || g.table != nil && g.table.Replacements.Shown != nil {
 			files = g.machine.Inventory().ListFiles()
 		}
 		files = slices.DeleteFunc(append(files, retained...), func(file inventory.File) bool {
 			expected := g.machine.Manifest().Partitions[file.Partition]
-			return isDetached != (expected != nil && file.Max <= expected.DetachedThrough) || partitionID != "" && file.Partition != partitionID ||
+			return isDetached != (expected != nil && file.Max <= expected.DetachedThrough) || !manifest.SelectsPartition(partitionID, file.Partition) || g.isHiddenCopy(file.Partition) ||
 				!isDetached && manifest.IsQueuePartition(file.Partition)
 		})
 		parts = make([]PartInfo, len(files))
@@ -250,6 +250,7 @@ func (h *Host) listParts(tableUUID, partitionID string, isDetached bool) []PartI
 	for index := range parts { // Inserts wait for the mutex, and formatting takes longer than the listing.
 		info := &parts[index]
 		info.Name = manifest.Part{Min: info.MinBlock, Max: info.MaxBlock, Level: info.Level}.GetName(info.PartitionID)
+		info.PartitionID = manifest.TrimCopyPrefix(info.PartitionID)
 		info.Path = g.files.GetStoredPath(info.File.Path())
 	}
 	return parts

@@ -235,7 +235,7 @@ func (p *parser) parseAlter() *AlterTable {
 func (p *parser) parseAlterCommand() AlterCommand {
 	command := AlterCommand{Kind: acceptAny(p, AddColumn, DropColumn, CommentColumn, ModifyTTL, RemoveTTL, ModifyComment,
 		DropPartition, DetachPartition, AttachPartition, Freeze, Unfreeze, AttachBackup, ModifyQuery, AddProjection, DropProjection, MaterializeProjection,
-		AddShards, MoveStream, SkipStream, ResumeStreams, ForgetBackupDestination, RenameColumn, ModifyColumn, ModifySetting, ResetSetting)}
+		AddShards, MoveStream, SkipStream, ResumeStreams, ForgetBackupDestination, RenameColumn, ModifyColumn, ModifySetting, ResetSetting, ReplacePartition)}
 	switch command.Kind {
 	case RenameColumn, ModifyColumn, ModifySetting, ResetSetting:
 		p.parseModifyCommand(&command)
@@ -277,6 +277,10 @@ func (p *parser) parseAlterCommand() AlterCommand {
 	case DropPartition, DetachPartition, AttachPartition:
 		command.Partition = p.parsePartition()
 		p.refuse(string(command.Kind)+" ... ", "FROM")
+	case ReplacePartition:
+		command.Partition = p.parsePartition()
+		p.expect("FROM")
+		command.Source = p.parseTableName()
 	case Freeze, Unfreeze:
 		command.Partition = p.parseOptionalPartition()
 		if command.Kind == Unfreeze || p.token.is("WITH") {

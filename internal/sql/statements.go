@@ -78,22 +78,23 @@ type AlterKind string
 
 // The ALTER TABLE operations, as spelled in SQL.
 const (
-	AddColumn       AlterKind = "ADD COLUMN"
-	DropColumn      AlterKind = "DROP COLUMN"
-	CommentColumn   AlterKind = "COMMENT COLUMN"
-	RenameColumn    AlterKind = "RENAME COLUMN"
-	ModifyColumn    AlterKind = "MODIFY COLUMN"
-	ModifySetting   AlterKind = "MODIFY SETTING"
-	ResetSetting    AlterKind = "RESET SETTING"
-	ModifyTTL       AlterKind = "MODIFY TTL"
-	RemoveTTL       AlterKind = "REMOVE TTL"
-	ModifyComment   AlterKind = "MODIFY COMMENT"
-	DropPartition   AlterKind = "DROP PARTITION"
-	DetachPartition AlterKind = "DETACH PARTITION"
-	AttachPartition AlterKind = "ATTACH PARTITION"
-	Freeze          AlterKind = "FREEZE"
-	Unfreeze        AlterKind = "UNFREEZE"
-	AttachBackup    AlterKind = "ATTACH BACKUP" // Loads a frozen copy. ClickHouse has no such command.
+	AddColumn        AlterKind = "ADD COLUMN"
+	DropColumn       AlterKind = "DROP COLUMN"
+	CommentColumn    AlterKind = "COMMENT COLUMN"
+	RenameColumn     AlterKind = "RENAME COLUMN"
+	ModifyColumn     AlterKind = "MODIFY COLUMN"
+	ModifySetting    AlterKind = "MODIFY SETTING"
+	ResetSetting     AlterKind = "RESET SETTING"
+	ModifyTTL        AlterKind = "MODIFY TTL"
+	RemoveTTL        AlterKind = "REMOVE TTL"
+	ModifyComment    AlterKind = "MODIFY COMMENT"
+	DropPartition    AlterKind = "DROP PARTITION"
+	DetachPartition  AlterKind = "DETACH PARTITION"
+	AttachPartition  AlterKind = "ATTACH PARTITION"
+	ReplacePartition AlterKind = "REPLACE PARTITION"
+	Freeze           AlterKind = "FREEZE"
+	Unfreeze         AlterKind = "UNFREEZE"
+	AttachBackup     AlterKind = "ATTACH BACKUP" // Loads a frozen copy. ClickHouse has no such command.
 
 	DeleteRows     AlterKind = "DELETE" // Also DELETE FROM.
 	MaterializeTTL AlterKind = "MATERIALIZE TTL"
@@ -119,6 +120,7 @@ type AlterCommand struct {
 	Condition        Expression // DeleteRows.
 	Comment          string     // ModifyComment.
 	Partition        Partition
+	Source           TableName            // ReplacePartition.
 	LoadedPartitions []Partition          // AttachBackup.
 	Projection       ProjectionDefinition // Only AddProjection sets more than its Name.
 	Query            *Select              // ModifyQuery.

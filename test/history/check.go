@@ -41,6 +41,7 @@ const (
 	ConsumedIsPresent    Promise = "an answer has every record whose offset an earlier answer declared consumed"
 	MessageIsStoredOnce  Promise = "each committed message of a Kafka topic is stored once, and no other"
 	ViewIsExact          Promise = "a materialized view counts each saved insert once, also after its source has lost the rows"
+	ReplacementIsAtomic  Promise = "a read has all rows of the last REPLACE PARTITION, or of one that is in progress, and no others"
 	ChangeKeepsValues    Promise = "each row counts once and keeps its values, before, while and after its columns get other names, types and defaults"
 	TokenOutlivesGrowth  Promise = "each token counts once in every read, before, while and after its table gets more shards"
 	ConflictIsKept       Promise = "a queued insert whose token has other values is kept as rejected, and no other insert is"
@@ -109,7 +110,7 @@ func Check(history *History) []Violation {
 	c.checkRestores()
 	c.checkFinalReads()
 	c.checkRejectedReads()
-	return slices.Concat(c.violations, checkStreams(history), checkKafka(history), checkViews(history), checkGrowth(history), checkDeletes(history), checkColumnChanges(history))
+	return slices.Concat(c.violations, checkStreams(history), checkKafka(history), checkViews(history), checkGrowth(history), checkDeletes(history), checkColumnChanges(history), checkReplacements(history))
 }
 
 func (c *checker) indexWrites() {

@@ -82,7 +82,7 @@ func (r *runner) repeatSavedBatches(ctx context.Context) error {
 }
 
 func (r *runner) checkFinalRows(ctx context.Context) {
-	if err := errors.Join(r.checkFinalStreams(ctx), r.checkFinalMessages(ctx), r.checkFinalView(ctx), r.checkFinalGrowth(ctx), r.checkFinalDeletes(ctx), r.checkFinalColumns(ctx)); err != nil {
+	if err := errors.Join(r.checkFinalStreams(ctx), r.checkFinalMessages(ctx), r.checkFinalView(ctx), r.checkFinalGrowth(ctx), r.checkFinalDeletes(ctx), r.checkFinalColumns(ctx), r.checkFinalReplacement(ctx)); err != nil {
 		r.addFailure(ClusterRecovers, "%v", err)
 	}
 	for _, source := range r.tables {

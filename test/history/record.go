@@ -256,6 +256,8 @@ type History struct {
 	GrowthReads    []ViewRead
 	Faults         []Fault
 	DataLossFaults []DataLossFault
+	Replacements   []Replacement
+	ReplacedReads  []ReplacedRead
 	// ChangingInserts and ChangingReads concern the table whose columns change.
 	ChangingInserts []ViewInsert
 	ChangingReads   []ViewRead
@@ -287,6 +289,7 @@ func (h *History) Save(path string) error {
 		encodeLines(encoder, "kafka_batch", h.KafkaBatches), encodeLines(encoder, "kafka_read", h.KafkaReads),
 		encodeLines(encoder, "growth_insert", h.GrowthInserts), encodeLines(encoder, "growth_read", h.GrowthReads),
 		encodeLines(encoder, "view_insert", h.ViewInserts), encodeLines(encoder, "view_read", h.ViewReads),
+		encodeLines(encoder, "replacement", h.Replacements), encodeLines(encoder, "replaced_read", h.ReplacedReads),
 		encodeLines(encoder, "changing_insert", h.ChangingInserts), encodeLines(encoder, "changing_read", h.ChangingReads),
 		encodeLines(encoder, "deletable_insert", h.DeletableInserts), encodeLines(encoder, "deletable_read", h.DeletableReads),
 		encodeLines(encoder, "unfiltered_batch", h.UnfilteredBatches), compressor.Close(), file.Close())
@@ -380,6 +383,7 @@ func (r *recorder) copyHistory() *History {
 	history.DataLossFaults, history.RegistryOutages = slices.Clone(history.DataLossFaults), slices.Clone(history.RegistryOutages)
 	history.KafkaBatches = slices.Clone(history.KafkaBatches)
 	history.StreamAnswers, history.ViewInserts = slices.Clone(history.StreamAnswers), slices.Clone(history.ViewInserts)
+	history.Replacements = slices.Clone(history.Replacements)
 	history.ChangingInserts = slices.Clone(history.ChangingInserts)
 	history.DeletableInserts = slices.Clone(history.DeletableInserts)
 	return &history

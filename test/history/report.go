@@ -86,6 +86,12 @@ func (r *Report) CountEvents() map[string]int {
 		countReply("view read", read.Operation)
 		counts["final: view batches"] = max(counts["final: view batches"], len(read.Exact))
 	}
+	for _, replacement := range r.History.Replacements {
+		countReply("replacement", replacement.Operation)
+	}
+	for _, read := range r.History.ReplacedReads {
+		countReply("replaced read", read.Operation)
+	}
 	for _, insert := range r.History.ChangingInserts {
 		countReply("changing insert", insert.Operation)
 	}

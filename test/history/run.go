@@ -163,6 +163,9 @@ func (r *runner) createTables(ctx context.Context) error {
 	}
 	if r.hasStreams() {
 		statements = append(statements, "CREATE TABLE IF NOT EXISTS "+r.getChangingTable()+" "+changingTableDefinition)
+		for number := range uint64(replacedTableCount) {
+			statements = append(statements, "CREATE TABLE IF NOT EXISTS "+r.getReplacedTable(number)+" "+replacedTableDefinition)
+		}
 	}
 	if r.hasDeletes() {
 		statements = append(statements, "CREATE TABLE IF NOT EXISTS "+r.getDeleteTable()+" "+deleteTableDefinition)

@@ -117,6 +117,12 @@ func (r *runner) runClients(ctx context.Context) {
 		startClients(1, 1, 4*time.Second, skipWhileLocked(&r.definitionMutex, func(ctx context.Context, random *rand.Rand) {
 			_ = r.changeColumns(ctx, random) // Check judges the reply.
 		}))
+		startClients(1, 2, 5*time.Second, skipWhileLocked(&r.definitionMutex, func(ctx context.Context, random *rand.Rand) {
+			_ = r.replacePartition(ctx, random) // Check judges the reply.
+		}))
+		startClients(1, 4, 400*time.Millisecond, func(ctx context.Context, random *rand.Rand) {
+			_ = r.readReplacedRows(ctx, chooseItem(random, r.nodes)) // Check judges the reply.
+		})
 	}
 	if r.kafka != nil {
 		startClients(1, 4, 150*time.Millisecond, r.kafka.produceBatch)

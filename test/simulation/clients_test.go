@@ -82,7 +82,7 @@ func (g *group) sendInsert() {
 		if retry.window == (manifest.Window{}) && g.chance(0.05) {
 			retry.content++
 		}
-		if retry.number%8 == 0 {
+		if retry.number%8 == 0 && retry.prefix != copyPrefix {
 			retry.shift = g.random.IntN(2)
 		}
 		if routed := g.routeInsert(&retry); routed != g && retry.isRouted {

@@ -277,7 +277,7 @@ func (o *oracle) applyChange(m *model, entry *manifest.Entry) {
 	}
 	for index, id := range storedPartitions {
 		for _, operation := range change.Operations {
-			if operation.Partition == "" || operation.Partition == getKeyPartition(id) {
+			if slices.Contains([]string{"", id, getKeyPartition(id)}, operation.Partition) && operation.SparedPartition != id {
 				o.applyOperation(m, &m.partitions[index], operation, entry.Position.Index)
 			}
 		}

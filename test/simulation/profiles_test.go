@@ -10,7 +10,8 @@ type profile struct {
 	grows       bool // The table gets more shards, to which tokens move.
 	hasQueue    bool // Clients queue inserts in other shards, and read all shards.
 
-	hasDeletes bool // Statements delete single rows.
+	hasReplacement bool // A statement replaces a partition.
+	hasDeletes     bool // Statements delete single rows.
 	// Faults of etcd. A rollback is a snapshot restore or keys that are copied back. A silent one is a copy of etcd's
 	// data directories, which no stamp reveals.
 	wipe, rollback, silentRollback bool

@@ -20,10 +20,10 @@ const (
 	deliveryRetryDelay = 100 * time.Millisecond
 )
 
-// storedPartitions has partitions, and then their queued and rejected forms.
-var storedPartitions = func() (ids [partitionCount * (maxShardCount + 2)]string) {
+// storedPartitions has partitions, and then their queued, rejected and copied forms.
+var storedPartitions = func() (ids [partitionCount * (maxShardCount + 3)]string) {
 	for index := range ids {
-		prefixes := []string{"", "rejected-", "queued-1-", "queued-2-", "queued-3-"}
+		prefixes := []string{"", "rejected-", "queued-1-", "queued-2-", "queued-3-", copyPrefix}
 		ids[index] = prefixes[index/partitionCount] + partitions[index%partitionCount]
 	}
 	return ids

@@ -29,25 +29,27 @@ const (
 )
 
 var effects = map[string]effect{
-	"DROP PARTITION": dropsRows, "TRUNCATE": dropsRows, "DETACH PARTITION": detachesRows, "ATTACH PARTITION": attachesRows,
+	"DROP PARTITION": dropsRows, "REPLACE PARTITION": dropsRows, "TRUNCATE": dropsRows, "DETACH PARTITION": detachesRows, "ATTACH PARTITION": attachesRows,
 	"ADD COLUMN": changesColumns, "DROP COLUMN": changesColumns, "MODIFY TTL": setsTTL, "REMOVE TTL": removesTTL, deleteStatement: deletesRows,
 	"ADD SHARDS": changesColumns, "MODIFY COLUMN": changesColumns, "RENAME COLUMN": changesColumns, "MODIFY SETTING": changesColumns,
 }
 
 // statement is DDL that the catalog has committed.
 type statement struct {
-	version   uint64 // Of the table after it.
-	effect    effect
-	partition string // Empty means all.
-	person    int    // Of deletesRows.
+	version    uint64 // Of the table after it.
+	effect     effect
+	partition  string // Empty means all.
+	sparesCopy bool
+	person     int // Of deletesRows.
 }
 
 func (s statement) affects(rows *share) bool {
-	return dropsRows <= s.effect && s.effect <= attachesRows && rows.version < s.version && (s.partition == "" || s.partition == getKeyPartition(rows.partition))
+	return dropsRows <= s.effect && s.effect <= attachesRows && rows.version < s.version &&
+		slices.Contains([]string{"", rows.partition, getKeyPartition(rows.partition)}, s.partition) && (!s.sparesCopy || rows.partition != copyPartition)
 }
 
 func describeStatement(text string, version uint64) statement {
-	described := statement{version: version}
+	described := statement{version: version, sparesCopy: text == finishReplacement}
 	_, described.partition, _ = strings.Cut(text, "PARTITION ")
 	described.person, _ = strconv.Atoi(strings.TrimPrefix(text, deleteStatement))
 	for keywords, effect := range effects {
@@ -78,6 +80,9 @@ func mustSucceed[T any](value T, err error) T {
 }
 
 func planChange(state *ddl.State, text string, shardCount int) *ddl.Change {
+	if change, isStep := planReplacement(state, text); isStep {
+		return change
+	}
 	if person, isDelete := strings.CutPrefix(text, deleteStatement); isDelete {
 		return planDelete(state, person)
 	}

@@ -252,6 +252,9 @@ func (w *world) runSchedule() {
 	if w.profile.hasStreams {
 		w.startStreams()
 	}
+	if w.profile.hasReplacement {
+		w.startReplacement()
+	}
 	if w.profile.hasDeletes {
 		w.startDeletes()
 	}

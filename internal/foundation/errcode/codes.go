@@ -87,6 +87,7 @@ const (
 	HaveDependentObjects             Code = 630
 	DeduplicationIsNotPossible       Code = 764
 	CannotOpenFile                   Code = 76
+	IncompatibleColumns              Code = 122
 	DropSizeExceeded                 Code = 359
 	S3Error                          Code = 499
 	BackupAlreadyExists              Code = 598
@@ -185,6 +186,7 @@ var descriptions = map[Code]struct {
 	HaveDependentObjects:             {"HAVE_DEPENDENT_OBJECTS", http.StatusBadRequest},
 	DeduplicationIsNotPossible:       {"DEDUPLICATION_IS_NOT_POSSIBLE", http.StatusBadRequest},
 	CannotOpenFile:                   {"CANNOT_OPEN_FILE", http.StatusBadRequest},
+	IncompatibleColumns:              {"INCOMPATIBLE_COLUMNS", http.StatusBadRequest},
 	DropSizeExceeded:                 {"TABLE_SIZE_EXCEEDS_MAX_DROP_SIZE_LIMIT", http.StatusBadRequest},
 	S3Error:                          {"S3_ERROR", http.StatusBadRequest},
 	BackupAlreadyExists:              {"BACKUP_ALREADY_EXISTS", http.StatusBadRequest},

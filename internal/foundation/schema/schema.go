@@ -84,7 +84,7 @@ type Table struct {
 
 	// Growths lists each increase of ShardCount, in order.
 	Growths []Growth `json:"growths,omitempty"`
-	// LastDropVersion is the version of the last drop of a partition in a table with Growths, or 0. See growth.CheckRead.
+	// LastDropVersion is the version of the last REPLACE PARTITION, or of a later drop in a table with Growths, or 0. See growth.CheckRead.
 	LastDropVersion uint64 `json:"last_drop_version,omitempty"`
 
 	Replacing   *Replacing   `json:"replacing,omitempty"`
@@ -97,7 +97,8 @@ type Table struct {
 	// AbandonedVersions holds the versions of a target that forced generations have skipped. See IsAbandonedArchive.
 	AbandonedVersions []InsertRange `json:"abandoned_versions,omitempty"`
 
-	Deletes Deletes `json:"deletes,omitzero"`
+	Replacements Replacements `json:"replacements,omitzero"`
+	Deletes      Deletes      `json:"deletes,omitzero"`
 	// Restored is set for a table that RESTORE has created.
 	Restored *Restored `json:"restored,omitempty"`
 	// SkippedColumnIDs holds the ranges that forced generations have skipped. Only abandoned DDL has used them.

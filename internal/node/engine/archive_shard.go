@@ -9,6 +9,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/identity"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/settings"
@@ -42,7 +43,7 @@ func (e *Engine) findInsert(ctx context.Context, request maintenanceRequest, mat
 	defer snapshot.Release()
 	selected := schema.Seal{PartitionIDs: request.PartitionIDs}
 	for _, partition := range snapshot.Partitions {
-		if !selected.Contains(partition.ID) || partition.GetLatestVersion() < request.FirstVersion {
+		if !selected.Contains(manifest.TrimCopyPrefix(partition.ID)) || partition.GetLatestVersion() < request.FirstVersion {
 			continue
 		}
 		for _, file := range slices.Backward(partition.Files) {

@@ -48,6 +48,9 @@ func (e *Engine) RunArchives(ctx context.Context, delayedExpiries <-chan string)
 		state := e.config.Catalog.GetState()
 		maps.DeleteFunc(clocks, func(uuid string, _ *archiveClock) bool { return state.FindTableByUUID(uuid) == nil })
 		for _, source := range state.ListStoredTables() {
+			if isFirstNode {
+				e.cancelExpiredReplacements(ctx, state.FindTableByUUID(source.UUID))
+			}
 			if !source.IsRollupSource() && source.Seal == nil {
 				continue
 			}

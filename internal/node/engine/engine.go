@@ -96,6 +96,7 @@ func New(config Config) *Engine {
 	findExpiredRowsMethod.Handle(config.PeerServer, e.handleFindExpiredRows)
 	findNewInsertsMethod.Handle(config.PeerServer, e.handleFindNewInserts)
 	findExpiryMethod.Handle(config.PeerServer, e.handleFindExpiry)
+	copyPartitionMethod.Handle(config.PeerServer, e.handleCopyPartition)
 	deleteFailureMethod.Handle(config.PeerServer, e.handleDeleteFailure)
 	inspectBackupMethod.Handle(config.PeerServer, e.handleInspectBackup)
 	return e
@@ -206,6 +207,9 @@ func (x *execution) execute(ctx context.Context, statement sql.Statement) error 
 		}
 		if len(node.Commands) == 1 && node.Commands[0].Kind == sql.ForgetBackupDestination {
 			return x.forgetBackupDestination(ctx, node)
+		}
+		if len(node.Commands) == 1 && node.Commands[0].Kind == sql.ReplacePartition {
+			return x.replacePartition(ctx, node)
 		}
 		if sql.HasAddShards(node.Commands) {
 			return x.addShards(ctx, node)

@@ -33,7 +33,7 @@ func (x *execution) logRemovals(statement sql.Statement, err error) {
 	case *sql.AlterTable:
 		for _, command := range node.Commands {
 			switch command.Kind {
-			case sql.DropPartition, sql.DetachPartition:
+			case sql.DropPartition, sql.DetachPartition, sql.ReplacePartition:
 				logRemoval(string(command.Kind), "table", qualifyName(node.Table), "partition", formatPartition(command.Partition))
 			case sql.DeleteRows: // The log must not keep the values of the condition.
 				logRemoval(string(command.Kind), "table", qualifyName(node.Table))

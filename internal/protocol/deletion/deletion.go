@@ -92,7 +92,7 @@ func GetStartVersion(d schema.Delete, partitionID string) uint64 {
 	if d.Expiry == nil {
 		return 0
 	}
-	return d.Expiry.DetachVersions.Get(partitionID)
+	return d.Expiry.DetachVersions.Get(manifest.TrimCopyPrefix(partitionID))
 }
 
 // AffectsPartition reports whether d can remove rows of a partition.

@@ -112,7 +112,7 @@ func (m *Manifest) applyChange(change *Change) (changed []string) {
 	}
 	for _, operation := range change.Operations {
 		changed = append(changed, m.applyOperation(operation.Kind, operation.Partition, m.Index())...)
-		changed = append(changed, m.applyQueueOperation(operation)...)
+		changed = append(changed, m.applyToDerivedPartitions(operation)...)
 	}
 	for _, detached := range change.Detached {
 		changed = append(changed, m.applyOperation(DetachPartition, detached.Partition, detached.Max)...)

@@ -15,7 +15,7 @@ func (t *Table) HasAllPartitions(block BlockIdentity, found []string, insertVers
 	}
 	var dropped []string
 	for _, operation := range t.ListOperationsAfter(insertVersion) {
-		if operation.Kind == DropPartition && t.GetVisibility(operation.Partition, insertVersion) == Dropped {
+		if operation.Kind == DropPartition && GetCopyVersion(operation.Partition) == 0 && t.GetVisibility(operation.Partition, insertVersion) == Dropped {
 			dropped = append(dropped, operation.Partition)
 		}
 	}

@@ -47,7 +47,7 @@ func GetTargetPartition(id string) string {
 		_, targetID, _ := strings.Cut(rest, "-")
 		return targetID
 	}
-	return strings.TrimPrefix(id, rejectedPrefix)
+	return TrimCopyPrefix(strings.TrimPrefix(id, rejectedPrefix))
 }
 
 // CoversPartition reports whether an operation on the partition operationID applies to the partition id.
@@ -55,10 +55,10 @@ func CoversPartition(operationID, id string) bool {
 	return operationID == "" || operationID == id || operationID == GetTargetPartition(id) || operationID == RejectedPartitions && IsRejectedPartition(id)
 }
 
-// applyQueueOperation applies operation to the queued and rejected rows of its partition, and returns the partitions that it changed.
-func (m *Manifest) applyQueueOperation(operation PartitionOperation) (changed []string) {
+// applyToDerivedPartitions applies operation to the queued, rejected and copied rows of its partition, and returns the partitions that it changed.
+func (m *Manifest) applyToDerivedPartitions(operation PartitionOperation) (changed []string) {
 	for id, partition := range m.Partitions {
-		if operation.Partition != "" && operation.Partition != id && IsQueuePartition(id) && operation.AffectsRows(id) {
+		if operation.Partition != "" && operation.Partition != id && operation.AffectsRows(id) {
 			partition.applyOperation(operation.Kind, m.Index())
 			changed = append(changed, id)
 		}

@@ -62,11 +62,13 @@ type PartitionOperation struct {
 	Version   uint64    `cbor:"1,keyasint"           json:"version"`
 	Kind      Operation `cbor:"2,keyasint"           json:"kind"`
 	Partition string    `cbor:"3,keyasint,omitempty" json:"partition,omitempty"` // Empty means every partition.
+	// SparedPartition is the copy that replaces Partition in a drop. It needs cluster format version 4.
+	SparedPartition string `cbor:"4,keyasint,omitempty" json:"spared_partition,omitempty"`
 }
 
 // AffectsRows reports whether the operation drops, detaches or attaches partition.
 func (o PartitionOperation) AffectsRows(partition string) bool {
-	return CoversPartition(o.Partition, partition) && o.Kind <= AttachPartition
+	return CoversPartition(o.Partition, partition) && o.Kind <= AttachPartition && (o.SparedPartition == "" || o.SparedPartition != partition)
 }
 
 // ChangesRows is AffectsRows, and is also true for a delete of some rows of partition.

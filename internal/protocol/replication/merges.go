@@ -83,7 +83,7 @@ func (m *mergeState) markApplied(state *manifest.Manifest, entry *manifest.Entry
 }
 
 func (g *Group) areMergesStopped(partition string) bool {
-	state := g.manifest.Partitions[partition]
+	state := g.manifest.Partitions[manifest.TrimCopyPrefix(partition)]
 	return g.manifest.MergesStopped || state != nil && state.MergesStopped || manifest.IsQueuePartition(partition)
 }
 
@@ -246,7 +246,7 @@ func (g *Group) continueOptimize() {
 	var reply Reply
 	for _, partition := range g.manifest.ListPartitions() {
 		switch {
-		case request.partition != "" && request.partition != partition.ID || len(getPartsThrough(partition, request.index)) < 2:
+		case !manifest.SelectsPartition(request.partition, partition.ID) || len(getPartsThrough(partition, request.index)) < 2:
 		case manifest.IsQueuePartition(partition.ID):
 		case g.planPartition(partition, g.config.Limits.MergePolicy, request.index):
 			hasProposed = true

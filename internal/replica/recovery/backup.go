@@ -6,6 +6,7 @@ import (
 	"regexp"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -81,7 +82,7 @@ func (g *Backups) Freeze(ctx context.Context, request BackupRequest) error {
 		var files []*part.File
 		var paths, detachedNames []string
 		for _, partition := range snapshot.Partitions {
-			if request.PartitionID == "" || partition.ID == request.PartitionID {
+			if manifest.SelectsPartition(request.PartitionID, partition.ID) {
 				files = append(files, partition.Files...)
 				for index, file := range partition.Files {
 					if paths = append(paths, file.Path()); index < partition.DetachedCount {

@@ -15,6 +15,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
 const (
@@ -114,7 +115,7 @@ func (d backupDirectory) replaceParts(partitionID string, sourcePaths, detachedN
 	grownShardCount = max(grownShardCount, list.GrownShardCount)
 	isReplaced := func(name string) bool {
 		file, isPart := parseBackupFileName(name)
-		return isPart && (partitionID == "" || file.Partition == partitionID)
+		return isPart && manifest.SelectsPartition(partitionID, file.Partition)
 	}
 	parts := slices.DeleteFunc(slices.Clone(list.Parts), isReplaced)
 	for _, path := range sourcePaths {

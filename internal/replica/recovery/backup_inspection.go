@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -33,8 +34,9 @@ func (g *Backups) InspectBackup(ctx context.Context, request BackupRequest) (ins
 		for _, name := range list.Parts {
 			file, _ := parseBackupFileName(name) // The load fails unless the file has the content that its name states.
 			inspection.RowCount += file.RowCount
-			if content := inspection.Contents[file.Partition]; request.loadsPartition(file.Partition) {
-				inspection.Contents[file.Partition] = replay.PartitionContent{RowCount: content.RowCount + file.RowCount, AttemptIDSum: content.AttemptIDSum + file.AttemptIDSum}
+			id := manifest.TrimCopyPrefix(file.Partition)
+			if content := inspection.Contents[id]; request.loadsPartition(id) {
+				inspection.Contents[id] = replay.PartitionContent{RowCount: content.RowCount + file.RowCount, AttemptIDSum: content.AttemptIDSum + file.AttemptIDSum}
 			}
 		}
 		if request.AllowsNewerRows {
@@ -46,7 +48,7 @@ func (g *Backups) InspectBackup(ctx context.Context, request BackupRequest) (ins
 }
 
 func (r BackupRequest) loadsPartition(partitionID string) bool {
-	return len(r.LoadedPartitionIDs) == 0 || slices.Contains(r.LoadedPartitionIDs, partitionID)
+	return len(r.LoadedPartitionIDs) == 0 || slices.Contains(r.LoadedPartitionIDs, manifest.TrimCopyPrefix(partitionID))
 }
 
 // compareWithShard sets the fields of inspection that describe the shard.
@@ -59,6 +61,7 @@ func (g *Backups) compareWithShard(ctx context.Context, request BackupRequest, d
 	if inspection.LackingIDs, err = load.listLackingPartitions(ctx, load.listFiles(false)); err != nil {
 		return err
 	}
+	inspection.LackingIDs = column.MapSlice(inspection.LackingIDs, manifest.TrimCopyPrefix)
 	backedUp := groupByPartition(load.files)
 	for _, partition := range load.snapshot.Partitions {
 		isFromBackup := false
@@ -72,7 +75,7 @@ func (g *Backups) compareWithShard(ctx context.Context, request BackupRequest, d
 			}
 		}
 		if !isFromBackup {
-			inspection.OccupiedIDs, inspection.HasRows = append(inspection.OccupiedIDs, partition.ID), true
+			inspection.OccupiedIDs, inspection.HasRows = append(inspection.OccupiedIDs, manifest.TrimCopyPrefix(partition.ID)), true
 		}
 		for index := 0; index < len(partition.Files) && !inspection.HasRows; index++ {
 			// A load gives its rows the present table version. No drop has followed those that still have it.

@@ -106,6 +106,8 @@ var implementedDefinitions = map[string]definition{
 		"1 makes CHECK TABLE return one value instead of a row for each part."),
 	"distributed_ddl_task_timeout": define(secondsType, "25", func(s *Settings) *time.Duration { return &s.DistributedDDLTaskTimeout },
 		"The seconds that DDL waits to be final in every shard."),
+	"allow_replace_partition_from_empty_source": define(boolType, "0", func(s *Settings) *bool { return &s.AllowEmptyReplacement },
+		"1 lets REPLACE PARTITION empty a partition in which its source has no rows."),
 	"allow_deleted_rows": define(boolType, "0", func(s *Settings) *bool { return &s.AllowDeletedRows },
 		"1 makes RESTORE and ATTACH BACKUP also load the rows that a DELETE has removed since the backup."),
 	"max_table_size_to_drop": define(uint64Type, "50000000000", func(s *Settings) *uint64 { return &s.MaxTableSizeToDrop },

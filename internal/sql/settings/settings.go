@@ -71,6 +71,7 @@ type Settings struct {
 	DescribeCompactOutput       bool
 	DescribeIncludeSubcolumns   bool
 	CheckQuerySingleValueResult bool
+	AllowEmptyReplacement       bool
 	AllowDeletedRows            bool
 	MaxTableSizeToDrop          uint64
 	MaxPartitionSizeToDrop      uint64

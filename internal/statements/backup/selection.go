@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
@@ -133,7 +134,7 @@ func (c candidates) addDatabases(selected *selection, element sql.BackupElement,
 }
 
 func includesPartition(partitionIDs []string, id string) bool {
-	return partitionIDs == nil || slices.Contains(partitionIDs, id)
+	return partitionIDs == nil || slices.Contains(partitionIDs, manifest.TrimCopyPrefix(id))
 }
 
 func getTable(state *ddl.State, tableUUID string) (*ddl.Table, error) {

@@ -50,6 +50,8 @@ type Options struct {
 	Origin *Origin
 	// ResolveAgain resolves the statement's table name in a confirmed catalog, after cause has suggested that it has changed.
 	ResolveAgain func(ctx context.Context, cause error) (*schema.Table, error)
+	// CopyPartitionID, if not empty, is from manifest.MakeCopyPartition, and takes the rows. They must all be of its target.
+	CopyPartitionID string
 	// SkipsRanges stores a Decimal, Date32 or Bool outside the range of its type, for the rows of a view, which are acknowledged already.
 	SkipsRanges bool
 }

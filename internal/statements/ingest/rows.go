@@ -10,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/aggregate"
 	"lodestone.example/lodestone.git/internal/sql/cast"
@@ -90,6 +91,12 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 	partitions, err := i.layout.SplitByPartitionWithResources(block, i.newResources(0))
 	if err != nil {
 		return err
+	}
+	if copyID := i.options.CopyPartitionID; copyID != "" {
+		if len(partitions) != 1 || partitions[0].ID != manifest.TrimCopyPrefix(copyID) {
+			return errcode.New(errcode.BadArguments, "the partition key of table %s puts a row of partition ID '%s' into another one", i.table.GetQualifiedName(), manifest.TrimCopyPrefix(copyID))
+		}
+		partitions[0].ID = copyID
 	}
 	if i.hasher != nil && !i.isHashComplete {
 		if err := i.hashBatch(batch, supplied, block, partitions); err != nil {

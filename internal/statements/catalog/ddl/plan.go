@@ -75,6 +75,10 @@ func Plan(state *State, request Request) (Entry, error) {
 	switch statement := p.Statement.(type) {
 	case *ArchiveStep:
 		err = p.planArchiveStep(statement)
+	case *BeginReplacement:
+		err = p.beginReplacement(statement)
+	case *EndReplacement:
+		err = p.endReplacement(statement)
 	case *DeleteRows:
 		err = p.deleteRows(statement)
 	case *ExpireRows:

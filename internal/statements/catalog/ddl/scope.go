@@ -73,6 +73,8 @@ func (p *planner) listRemovalTargets() (names []sql.TableName) {
 		}
 	case *DeleteRows:
 		names = append(names, statement.Table)
+	case *BeginReplacement:
+		names = append(names, statement.Table)
 	case *sql.Truncate:
 		names = append(names, statement.Table)
 	case *sql.AlterTable:
