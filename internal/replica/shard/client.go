@@ -31,9 +31,9 @@ const (
 	// retryIntervalPerShard raises that minimum above 40 shards, where few waiting requests share a node and so a discovery.
 	retryIntervalPerShard = 500 * time.Microsecond
 	discoveryTimeout      = time.Second
-	// A delegate has discoveryHedgeDelay for a discovery, and probeHedgeDelay for AskReplicas, whose callers wait for 500 ms.
-	discoveryHedgeDelay = 500 * time.Millisecond
-	probeHedgeDelay     = 250 * time.Millisecond
+	// A delegate has discoveryTimeout for a discovery, because a handshake on a saturated machine takes about half of that. For
+	// AskReplicas, whose callers wait for 500 ms, it has probeHedgeDelay.
+	probeHedgeDelay = 250 * time.Millisecond
 	// localDiscoveryTimeout is how long the node's own replica can take before all three are asked.
 	localDiscoveryTimeout = 10 * time.Millisecond
 	// discoveryGrace is how long discovery waits for the third replica once two know no leader.

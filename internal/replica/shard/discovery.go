@@ -31,7 +31,7 @@ func (c *Client) queryReplicas(group manifest.GroupID, excluded string) discover
 		result.refusal.Message = "this node's configuration lacks the shard"
 		return result
 	}
-	answers, pendingCount := c.askReplicas(group, excluded, discoveryHedgeDelay), topology.ReplicaCount
+	answers, pendingCount := c.askReplicas(group, excluded, discoveryTimeout), topology.ReplicaCount
 	if excluded != "" {
 		pendingCount--
 	}

@@ -18,6 +18,8 @@ const (
 	startBatchDelay = 100 * time.Millisecond
 	// takeoverDelay is the mean time for which a voter leaves that entry to the node of the statement.
 	takeoverDelay = time.Second
+	// takeoverDelayPerShard lengthens it, because each voter that takes over connects to every shard.
+	takeoverDelayPerShard = 15 * time.Millisecond
 )
 
 func listGroups(state *ddl.State, tableUUIDs []string) (groups []manifest.GroupID) {
@@ -146,7 +148,8 @@ func (c *Catalog) recordStartedGroups(ctx context.Context, groups []manifest.Gro
 // It also records the detached rows of the groups that start after the upgrade from format 1.
 func (c *Catalog) recordAbandonedStarts() {
 	isCheckedForDetachedRows := map[manifest.GroupID]bool{}
-	for earlier := c.GetState(); c.sleepWithJitter(c.ctx, takeoverDelay); earlier = c.GetState() {
+	delay := takeoverDelay + takeoverDelayPerShard*time.Duration(c.config.Topology.GetShardCount()-1)
+	for earlier := c.GetState(); c.sleepWithJitter(c.ctx, delay); earlier = c.GetState() {
 		state := c.GetState()
 		var groups []manifest.GroupID
 		for _, table := range state.ListTables() {
