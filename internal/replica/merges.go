@@ -244,13 +244,17 @@ func (g *group) writeMerge(
 	if isBulkIngestActive {
 		usage = writecache.ReadLater
 	}
-	file, err := g.files.CreateFile(path, job.SizeBytes, usage, reservation)
+	task := scheduler.Default.NewTask(class, time.Now())
+	worker := task.NewWorker()
+	file, err := g.files.CreateFileWithDiskWait(path, job.SizeBytes, usage, reservation, func(write func()) {
+		worker.Release()
+		write()
+		_ = worker.Acquire(ctx) // The next call of Throttle returns the error.
+	})
 	if err != nil {
 		reservation.Release()
 		return "", nil, err
 	}
-	task := scheduler.Default.NewTask(class, time.Now())
-	worker := task.NewWorker()
 	options.Throttle = func(int) error { return worker.Acquire(ctx) }
 	// In a flood, merged parts would fill the page cache with columns that nobody reads. Without them, each segment
 	// reuses the pages of the previous one. journal/page-cache.md has the measurements.

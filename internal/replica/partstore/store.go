@@ -226,7 +226,14 @@ func (s *Store) SelectExisting(files []inventory.File) []inventory.File {
 
 // CreateFile returns a file for about sizeBytes, whose writes consume reservation. With writecache.ReadSoon the size must be exact,
 // because the file can have other bytes until they are overwritten.
-func (s *Store) CreateFile(path string, sizeBytes uint64, usage writecache.Usage, reservation *diskbudget.Reservation) (file vfs.File, err error) {
+func (s *Store) CreateFile(path string, sizeBytes uint64, usage writecache.Usage, reservation *diskbudget.Reservation) (vfs.File, error) {
+	return s.CreateFileWithDiskWait(path, sizeBytes, usage, reservation, nil)
+}
+
+// CreateFileWithDiskWait is CreateFile with writecache.SetDiskWait.
+func (s *Store) CreateFileWithDiskWait(
+	path string, sizeBytes uint64, usage writecache.Usage, reservation *diskbudget.Reservation, wait writecache.DiskWait,
+) (file vfs.File, err error) {
 	if usage == writecache.ReadSoon && s.WriteCache != nil {
 		file = s.reuseFile(path, int64(sizeBytes))
 	}
@@ -236,6 +243,7 @@ func (s *Store) CreateFile(path string, sizeBytes uint64, usage writecache.Usage
 		}
 	}
 	file, isCached := s.WriteCache.WrapFile(file, path, sizeBytes, usage)
+	writecache.SetDiskWait(file, wait)
 	if isCached && usage == writecache.ReadSoon { // It stays a writecache.Filler. Its reservation ends with its transfer.
 		return file, nil
 	}

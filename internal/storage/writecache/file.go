@@ -90,6 +90,17 @@ type writer struct {
 	entry        *entry
 	flushedBytes int64
 	err          error // Of a failed write, or os.ErrClosed. Every later operation returns it.
+	waitForDisk  DiskWait
+}
+
+// DiskWait calls write, which waits for the disk. A writer can give its core to other work meanwhile.
+type DiskWait func(write func())
+
+// SetDiskWait passes to wait the writes to the disk within a Write of file, if that is cached.
+func SetDiskWait(file vfs.File, wait DiskWait) {
+	if w, isCached := file.(*writer); isCached {
+		w.waitForDisk = wait
+	}
 }
 
 // Filler is a file from WrapFile that is cached.
@@ -108,8 +119,12 @@ func (w *writer) Fill(sizeBytes int64, fill func(piece []byte) error) error {
 		if w.err = fill(piece); w.err != nil {
 			break
 		}
-		if e.sizeBytes += int64(len(piece)); e.sizeBytes == limit {
+		switch e.sizeBytes += int64(len(piece)); {
+		case e.sizeBytes < limit:
+		case w.waitForDisk == nil:
 			w.err = w.flush()
+		default:
+			w.waitForDisk(func() { w.err = w.flush() })
 		}
 	}
 	return w.err

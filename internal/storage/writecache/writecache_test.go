@@ -207,6 +207,25 @@ func TestFailedWriteFailsTheSyncAndIsNotCached(t *testing.T) {
 	}
 }
 
+func TestDiskWaitCoversEachWriteOfTheRing(t *testing.T) {
+	c, path, data := newTestCache(t, vfs.Default, 64), filepath.Join(t.TempDir(), "file"), generateBytes(0, 2*ringBytes+1)
+	file, _, err := createFile(c, path, uint64(len(data)), ReadLater)
+	require.NoError(t, err)
+	var storedSizes []int64
+	SetDiskWait(file, func(write func()) {
+		write()
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		storedSizes = append(storedSizes, info.Size())
+	})
+	_, err = file.Write(data)
+	require.NoError(t, errors.Join(err, file.Close()))
+	if expected := []int64{ringBytes, 2 * ringBytes}; !slices.Equal(storedSizes, expected) {
+		t.Errorf("file sizes after the waits: %v, expected %v", storedSizes, expected)
+	}
+	checkContent(t, openFile(t, c, path), 0, data)
+}
+
 func TestUnprotectedFileIsReadableUntilItsMemoryIsNeeded(t *testing.T) {
 	c, directory := newTestCache(t, vfs.Default, 8), t.TempDir()
 	merged, next, data := filepath.Join(directory, "merged"), filepath.Join(directory, "next"), generateBytes(0, 7*chunkBytes)
