@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lodestone.example/lodestone.git/internal/config/coordinator"
+	"lodestone.example/lodestone.git/internal/foundation/cores"
 )
 
 func newCoordinatorCommand() *cobra.Command {
@@ -17,6 +18,7 @@ func newCoordinatorCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			cores.RaiseTimerSlack()
 			return coordinator.Run(command.Context(), cluster, flags.name, flags.dataDirectory, flags.installLogger(cluster))
 		},
 	}

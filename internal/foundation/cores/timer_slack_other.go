@@ -1,0 +1,6 @@
+//go:build !linux
+
+package cores
+
+// RaiseTimerSlack does nothing outside Linux.
+func RaiseTimerSlack() {}
