@@ -10,16 +10,37 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/minio/highwayhash"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/storage/writecache"
 )
 
 const (
 	pieceBytes = 1 << 20
 	pieceCount = 128
+	fileBytes  = 4 << 20
 )
+
+// operation is a unit of work whose cost printLimits measures.
+type operation int
+
+const (
+	cycle operation = iota
+	copyByte
+	hashByte
+	keyedHashByte
+	passValue
+	transferByte
+	syncByte
+	syncRecord
+)
+
+// operationAmounts has a count or a time for each operation.
+type operationAmounts map[operation]float64
 
 // checksum keeps the compiler from removing the measured loops.
 var checksum uint64
@@ -39,8 +60,8 @@ func measureCPU(unitCount int, work func() error) (float64, error) {
 	return float64(best) / float64(unitCount), nil
 }
 
-// printLimits prints the cost of the operations that the write path consists of, and returns the clock rate.
-func printLimits(directory string) (cyclesPerNanosecond float64, err error) {
+// printLimits prints the cost of the operations that the write path consists of, and returns them in nanoseconds.
+func printLimits(directory string) (operationAmounts, error) {
 	const stepCount, cyclesPerStep = 1 << 24, 4 // A multiplication takes 3 cycles on x86-64, and an addition 1.
 	cycleTime, err := measureCPU(stepCount*cyclesPerStep, func() error {
 		value := checksum
@@ -51,7 +72,7 @@ func printLimits(directory string) (cyclesPerNanosecond float64, err error) {
 		return nil
 	})
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	fmt.Printf("The clock rate is %.2f GHz.\n", 1/cycleTime)
 	memory, rows := make([]byte, pieceCount*pieceBytes), make([]uint32, 8192)
@@ -68,32 +89,34 @@ func printLimits(directory string) (cyclesPerNanosecond float64, err error) {
 			return err
 		}
 	}
-	table := startTable(44, "Operation", "Cycles")
-	for _, operation := range []struct {
+	table, times := startTable(50, "Operation", "Cycles"), operationAmounts{cycle: cycleTime}
+	for _, measured := range []struct {
+		operation operation
 		name      string
 		unitCount int
 		work      func() error
 	}{
-		{"copy a byte from memory", len(memory), repeat(func(index int) error { copy(piece, memory[index*pieceBytes:]); return nil })},
-		{"hash a cached byte", len(memory), repeat(func(int) error { checksum += xxh3.Hash(piece); return nil })},
-		{"gather a cached value", pieceCount * pieceCount * len(rows), repeat(func(int) error {
+		{copyByte, "copy a byte from memory", len(memory), repeat(func(index int) error { copy(piece, memory[index*pieceBytes:]); return nil })},
+		{hashByte, "hash a cached byte", len(memory), repeat(func(int) error { checksum += xxh3.Hash(piece); return nil })},
+		{keyedHashByte, "hash a cached byte with a key", len(memory), repeat(func(int) error { checksum += highwayhash.Sum64(piece, piece[:32]); return nil })},
+		{passValue, "gather a cached value", pieceCount * pieceCount * len(rows), repeat(func(int) error {
 			for range pieceCount {
 				gathered = column.GatherValues(gathered, values, rows)
 			}
 			return nil
 		})},
-		{"send and receive a byte on loopback", len(memory), func() error { return transferOnLoopback(memory, piece) }},
-		{"write a byte to a file", len(memory), func() error { return writeFiles(directory, pieceCount, piece, false) }},
-		{"write and sync a byte, in files of 1 MiB", len(memory), func() error { return writeFiles(directory, pieceCount, piece, true) }},
-		{"append 1 kB to a file and sync it", pieceCount, func() error { return appendRecords(directory, piece[:1000]) }},
+		{transferByte, "send and receive a byte on loopback", len(memory), func() error { return transferOnLoopback(memory, piece) }},
+		{syncByte, "write directly and sync a byte, in files of 4 MiB", len(memory), func() error { return writeFiles(directory, len(memory)/fileBytes) }},
+		{syncRecord, "append 1 kB to a file and sync it", pieceCount, func() error { return appendRecords(directory, piece[:1000]) }},
 	} {
-		unitTime, err := measureCPU(operation.unitCount, operation.work)
+		unitTime, err := measureCPU(measured.unitCount, measured.work)
 		if err != nil {
-			return 0, fmt.Errorf("%s: %w", operation.name, err)
+			return nil, fmt.Errorf("%s: %w", measured.name, err)
 		}
-		table.printRow("%s|%.2f", operation.name, unitTime/cycleTime)
+		table.printRow("%s|%.2f", measured.name, unitTime/cycleTime)
+		times[measured.operation] = unitTime
 	}
-	return 1 / cycleTime, nil
+	return times, nil
 }
 
 func transferOnLoopback(data, buffer []byte) error {
@@ -125,17 +148,21 @@ func transferOnLoopback(data, buffer []byte) error {
 	return err
 }
 
-// writeFiles creates and removes each file in turn, so that all reuse the same pages of the page cache.
-func writeFiles(directory string, fileCount int, data []byte, shouldSync bool) error {
+// writeFiles creates, writes, syncs and removes each file in turn.
+func writeFiles(directory string, fileCount int) error {
+	path := filepath.Join(directory, "limit")
+	cache, err := writecache.New(vfs.Default, writecache.Options{CapacityBytes: fileBytes})
+	if err != nil {
+		return err
+	}
 	for range fileCount {
-		file, err := os.Create(filepath.Join(directory, "limit"))
+		file, err := cache.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
-		if _, err = file.Write(data); err == nil && shouldSync {
-			err = file.Sync()
-		}
-		if err := errors.Join(err, file.Close(), os.Remove(file.Name())); err != nil {
+		file, _ = cache.WrapFile(file, path, fileBytes, writecache.ReadLater)
+		err = file.(writecache.Filler).Fill(fileBytes, func([]byte) error { return nil })
+		if err := errors.Join(err, file.Sync(), file.Close(), cache.Remove(path)); err != nil {
 			return err
 		}
 	}

@@ -24,39 +24,57 @@ const samplePeriod = 2 * time.Millisecond
 
 // stage is a step of the write path. A sample belongs to the first stage whose patterns all match its call stack.
 type stage struct {
-	name     string
-	patterns []*regexp.Regexp
+	name string
+	// operations is the least work of the stage for one row, on all servers. It is nil for a stage without a limit.
+	operations operationAmounts
+	patterns   []*regexp.Regexp
 }
 
-func newStage(name string, patterns ...string) stage {
-	s := stage{name: name}
+func newStage(name string, operations operationAmounts, patterns ...string) stage {
+	s := stage{name: name, operations: operations}
 	for _, pattern := range patterns {
 		s.patterns = append(s.patterns, regexp.MustCompile(pattern))
 	}
 	return s
 }
 
+// The sizes of a row of the drill, in bytes, and its other dimensions.
 const (
-	systemCall = `do_syscall_64|el0_svc`
-	logStage   = "log"
+	wireBytes, decodedBytes, stagedBytes, mergedBytes = 72, 133, 45, 42
+	// The hashes of the values cover 16 or 8 bytes for each LowCardinality value.
+	keyedHashBytes, fastHashBytes = decodedBytes + 173, decodedBytes + 149
+	columnCount, replicaCount     = 20, 3
+	sortPassCount                 = 10 // Bounds, packing and 3 radix digits.
+	symbolCycles                  = 50 // 10 symbols of a distinct URL for each row, at 5 cycles.
+	// batchRows is the most rows of a batch: a node has a third of 32 connections, each with 10,000 rows.
+	batchRows = 32 * 10_000 / replicaCount
+)
+
+const (
+	systemCall       = `do_syscall_64|el0_svc`
+	merges           = `runMergeBatch|merge\.Run`
+	builds           = `part\.\(\*Builder\)\.Build`
+	coordinatorStage = "log: coordinators"
 )
 
 var stages = []stage{
-	newStage("merge: files", `runMerge\b|merge\.Run`, systemCall),
-	newStage("merge: compute", `runMerge\b|merge\.Run`),
-	newStage("sort", `part\.Build`, `sortkey\.`),
-	newStage("encode", `part\.Build`),
-	newStage("hash", `contentHasher`),
-	newStage("receive", `httpapi\.`, `compress\.\(\*Reader\)|`+systemCall),
-	newStage("decode", `dataformat\.Load`),
-	newStage("queries", `internal/statements/query`),
-	newStage("fsync", `handleStage|replica\.\(\*receiver\)`, `(?i)fsync|fdatasync`),
-	newStage("write", `handleStage`, `os\.|part\.Verify`),
-	newStage("send", `internal/replica/peer\.|internal/replica/shard\.`, `net\.\(\*`),
-	newStage(logStage, `pebble/v2\.|etcd|grpc|internal/(journal|registry|replication|manifest)\.`),
-	newStage("delete merged parts", `os\.Remove`),
-	newStage("Go scheduler and collector", `runtime\.(sysmon|schedule|gcBgMarkWorker|bgsweep|bgscavenge)`),
-	newStage("other"),
+	newStage("merge: files", operationAmounts{syncByte: replicaCount * mergedBytes, copyByte: replicaCount * mergedBytes, hashByte: replicaCount * mergedBytes},
+		merges, `part\.\(\*(Writer\)\.flush|verifier)|`+systemCall),
+	newStage("merge: order", operationAmounts{passValue: replicaCount * (sortPassCount + 3)}, merges, `planSegment|computePermutations`),
+	newStage("merge: columns", operationAmounts{passValue: replicaCount * 4 * columnCount, copyByte: replicaCount * stagedBytes, hashByte: replicaCount * (stagedBytes + mergedBytes)},
+		merges),
+	newStage("build: sort", operationAmounts{passValue: sortPassCount}, builds, `sortkey\.`),
+	newStage("build: columns", operationAmounts{passValue: 3 * columnCount, copyByte: decodedBytes, hashByte: decodedBytes, cycle: symbolCycles}, builds),
+	newStage("hash", operationAmounts{keyedHashByte: keyedHashBytes, hashByte: fastHashBytes}, `ingest/insertid\.`),
+	newStage("receive", operationAmounts{transferByte: wireBytes / 2, hashByte: wireBytes, copyByte: decodedBytes}, `httpapi\.`, `compress\.\(\*Reader\)|`+systemCall),
+	newStage("decode", operationAmounts{copyByte: decodedBytes, passValue: 4}, `dataformat\.Load`),
+	newStage("queries", nil, `internal/statements/query`),
+	newStage("stage: transfers", operationAmounts{transferByte: (replicaCount - 1) * stagedBytes, copyByte: stagedBytes}, `handleStage|sendParts`, `peer\.\(\*Stream\)`),
+	newStage("stage: files", operationAmounts{syncByte: replicaCount * stagedBytes, hashByte: replicaCount * stagedBytes}, `handleStage|replica/partstore\.`),
+	newStage("log: nodes", operationAmounts{syncRecord: 2.0 * replicaCount / batchRows}, `pebble/v2|etcd|grpc|internal/(replica|protocol)[./]`),
+	newStage(coordinatorStage, operationAmounts{syncRecord: 1.0 * replicaCount / batchRows}, `etcdserver\.`),
+	newStage("Go scheduler and collector", nil, `runtime\.(sysmon|schedule|gcBgMarkWorker|bgsweep|bgscavenge|newstack)`),
+	newStage("other", nil),
 }
 
 func findStage(stack string) string {
@@ -76,7 +94,7 @@ func newRooflineCommand(flags *commonFlags) *cobra.Command {
 }
 
 func runRoofline(ctx context.Context, env environment, drillFlags []string) error {
-	cyclesPerNanosecond, err := printLimits(env.directory)
+	operationTimes, err := printLimits(env.directory)
 	if err != nil {
 		return err
 	}
@@ -117,16 +135,24 @@ func runRoofline(ctx context.Context, env environment, drillFlags []string) erro
 		return err
 	}
 	fmt.Printf("\n%d rows, %.2f CPU-seconds per million. A stage is the sum over the servers.\n", rowCount, report.Figures.CPUSecondsPerMillionRows)
-	table := startTable(28, "Stage", "ns/row", "Cycles/row")
+	table := startTable(28, "Stage", "ns/row", "Limit", "Ratio")
 	for _, s := range stages {
 		nanoseconds := float64(counts[s.name]) * float64(samplePeriod) / float64(rowCount)
-		table.printRow("%s|%.0f|%.0f", s.name, nanoseconds, nanoseconds*cyclesPerNanosecond)
+		if s.operations == nil {
+			table.printRow("%s|%.0f||", s.name, nanoseconds)
+			continue
+		}
+		limit := 0.0
+		for operation, amount := range s.operations {
+			limit += amount * operationTimes[operation]
+		}
+		table.printRow("%s|%.0f|%.0f|%.1f", s.name, nanoseconds, limit, nanoseconds/limit)
 	}
 	return nil
 }
 
 // countSamples counts the output of perf script by stage, from start to end. It omits the load generator, and
-// counts the coordinators as the log.
+// counts the coordinators as one stage.
 func countSamples(script io.Reader, start, end time.Time) (map[string]int, error) {
 	type process struct {
 		counts              map[string]int
@@ -159,7 +185,7 @@ func countSamples(script io.Reader, start, end time.Time) (map[string]int, error
 	for _, p := range processes {
 		for name, count := range p.counts {
 			if !p.isNode {
-				name = logStage
+				name = coordinatorStage
 			}
 			if !p.isGenerator {
 				counts[name] += count
