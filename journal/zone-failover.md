@@ -66,6 +66,29 @@ The drill's stall counted acknowledgements from any shard. Probes of each shard 
 
 The goal of 0.5 s needs shorter timeouts: a frozen replica is noticed after 0.4 s, and etcd elects a leader after 0.5 to 1 s.
 
+## A frozen zone in a drain
+
+On 120 machines a frozen zone halved the rate, and one shard stalled for 7.6 s from the fifth second.
+
+**The rate is the client's.** With 4 shards on five cores, the backlog stopped entirely 4 s into the freeze. The loaders with an attempt at a frozen node waited for their
+timeout of 15 s, and the others had finished their shares. A killed node closes those connections. No server can end them, so [the guide for loaders](../docs/clients.md#what-a-loader-must-do) now says to.
+
+| `--fault freeze-zone`, one run each | `fault_rate_ratio` | Longest stall of a shard, s |
+| --- | ---: | ---: |
+| `--attempt-timeout 15s` | 0.49 | 1.1 |
+| `--attempt-timeout 2s` | 0.95 | 1.2 |
+
+I had expected a wait for pushes to the third replica, or memory held for them. Neither showed.
+
+**The stall was probably a handover.** The two remaining replicas get more work at once, and a leader that is mildly slow hands over after exactly 5 s. With six shards, a frozen zone and the other
+processes paused in turn for 20 to 160 ms, 6 of 7 runs had stalls of 1.3 to 4.1 s that began 5.6 to 9 s into the freeze, and their logs had such handovers. An election makes about ten calls to etcd in a row, and
+an ensemble without two members is as slow as its slowest. The logs of the 120 machines are gone, so the cause there is inferred.
+
+| Change | Result |
+| --- | --- |
+| No handover for a mild delay while the successor lacks the third replica | Three more runs had no handover, and one such stall, of 1.6 s. |
+| A coordinator that answers its probe late is preferred to the next, unprobed one, and one that has been silent since a timeout is skipped. Without a budget for probes, a busy node could move to a frozen member, for 1.6, 2.5 and 3.3 s. | Found by reading. It changed nothing in three pairs of those runs, whose first stalls were 2 to 7 s with and without it. |
+
 ## Still open
 
 If the cores are saturated before the return, as with two cores or beside other work, inserts can still stall for 7 s. The return of the coordinators alone, or of the nodes alone, starts that. etcd's commits then take
