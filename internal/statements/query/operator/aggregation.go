@@ -281,6 +281,12 @@ func (a *Aggregation) emitPartitions(ctx context.Context, partitions []*partitio
 		var spare *groupTable
 		for index := nextIndex.Add(1) - 1; index < int64(len(partitions)); index = nextIndex.Add(1) - 1 {
 			p := partitions[index]
+			if a.step.AllowsPartialCounts && p.pending != nil && p.table == nil {
+				if err := a.emitPending(ctx, p, consume); err != nil {
+					return err
+				}
+				continue
+			}
 			if spare != nil && p.table == nil {
 				spare.reset(a.functions)
 			}
@@ -302,6 +308,17 @@ func (a *Aggregation) emitPartitions(ctx context.Context, partitions []*partitio
 		}
 		return nil
 	})
+}
+
+// emitPending passes on the states of p, which has no table, without merging their equal keys. The state of count() is its result.
+func (a *Aggregation) emitPending(ctx context.Context, p *partition, consume Consumer) error {
+	defer a.clearPartition(p)
+	for _, block := range p.pending {
+		if err := EmitBlock(ctx, block, consume); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // NewStateStream returns the states of all groups, after every row has been added. A key can have several rows.

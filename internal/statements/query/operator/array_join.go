@@ -19,14 +19,17 @@ func (e *Environment) applyArrayJoin(input Stream, step plan.Step) Stream {
 		return slices.Contains(step.ArrayJoin.Elements, name)
 	}))
 	fields := gatherByIndex(input.Fields, kept)
-	for position, index := range arrays {
-		fields = append(fields, column.Field{Name: step.ArrayJoin.Elements[position], Type: input.Fields[index].Type.ElementType()})
+	for position, name := range step.ArrayJoin.Elements {
+		fields = append(fields, column.Field{Name: name, Type: input.Fields[arrays[position]].Type.ElementType()})
 	}
 	chunkRows := e.getChunkRows(len(kept)*maximumCopiedValueBytes + measureDefaults(fields[len(kept):]))
 	output := input.wrap(fields, func(next Consumer) Consumer {
 		j := &arrayJoiner{memory: e.Memory, elementFields: fields[len(kept):], isLeft: step.ArrayJoin.IsLeft, chunkRows: chunkRows, next: next}
 		return func(block *column.Block) error {
-			return j.joinBlock(gatherByIndex(block.Vectors, kept), gatherByIndex(block.Vectors, arrays))
+			if j.setKept(gatherByIndex(block.Vectors, kept)); step.ArrayJoin.IsCount {
+				return j.repeatRows(column.GetValues[uint64](block.Vectors[arrays[0]]))
+			}
+			return j.joinArrays(gatherByIndex(block.Vectors, arrays))
 		}
 	})
 	for _, field := range fields[:len(kept)] {
@@ -44,6 +47,7 @@ type arrayJoiner struct {
 	isLeft        bool
 	chunkRows     int
 	next          Consumer
+	rowBuffer     []uint32
 
 	// These describe the current block.
 	kept       []column.Vector
@@ -52,19 +56,39 @@ type arrayJoiner struct {
 	offsets    []uint32 // Into elements.
 }
 
-func (j *arrayJoiner) joinBlock(kept, arrays []column.Vector) error {
-	j.kept, j.elements, j.offsets = kept, &column.Block{}, graph.GetRelativeOffsets(arrays[0].(*column.Array))
-	j.isRepeated = column.MapSlice(kept, func(vector column.Vector) bool {
+func (j *arrayJoiner) setKept(kept []column.Vector) {
+	j.kept, j.isRepeated = kept, column.MapSlice(kept, func(vector column.Vector) bool {
 		_, isRepeated := vector.(*column.Repeated) // Its Gather copies no values.
 		return !isRepeated && column.MeasureLargestValue(vector) > maximumCopiedValueBytes
 	})
+}
+
+func (j *arrayJoiner) repeatRows(counts []uint64) error {
+	rows := j.rowBuffer[:0]
+	for row, count := range counts {
+		for range count {
+			if rows = append(rows, uint32(row)); len(rows) < j.chunkRows {
+				continue
+			}
+			if err := j.emitChunk(rows, &column.Block{RowCount: len(rows)}); err != nil {
+				return err
+			}
+			rows = rows[:0]
+		}
+	}
+	j.rowBuffer = rows
+	return j.emitChunk(rows, &column.Block{RowCount: len(rows)})
+}
+
+func (j *arrayJoiner) joinArrays(arrays []column.Vector) error {
+	j.elements, j.offsets = &column.Block{}, graph.GetRelativeOffsets(arrays[0].(*column.Array))
 	for _, vector := range arrays {
 		if !slices.Equal(graph.GetRelativeOffsets(vector.(*column.Array)), j.offsets) {
 			return errcode.New(errcode.SizesOfArraysDontMatch, "the arrays of ARRAY JOIN have different lengths")
 		}
 		j.elements.Vectors = append(j.elements.Vectors, vector.(*column.Array).UsedElements())
 	}
-	var rows []uint32
+	rows := j.rowBuffer[:0]
 	start, end := 0, 0 // The elements of rows.
 	for row := range uint32(len(j.offsets) - 1) {
 		length := int(j.offsets[row+1] - j.offsets[row])
@@ -79,6 +103,7 @@ func (j *arrayJoiner) joinBlock(kept, arrays []column.Vector) error {
 			rows, start = rows[:0], end
 		}
 	}
+	j.rowBuffer = rows
 	return j.emitChunk(rows, j.elements.Slice(start, end))
 }
 

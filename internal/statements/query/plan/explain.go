@@ -90,6 +90,8 @@ func formatStep(s Step) string {
 	switch {
 	case s.Filter != nil:
 		return "Filter: " + sql.FormatExpression(s.Filter.Expression)
+	case s.ArrayJoin != nil && s.ArrayJoin.IsCount:
+		return "Repeat: " + formatNames(s.ArrayJoin.Arrays)
 	case s.ArrayJoin != nil:
 		return "Array join: " + formatNames(s.ArrayJoin.Arrays) + " AS " + formatNames(s.ArrayJoin.Elements) +
 			formatFlag(s.ArrayJoin.IsLeft, "(LEFT)")

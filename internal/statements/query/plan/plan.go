@@ -138,6 +138,9 @@ type ArrayJoin struct {
 	Arrays   []string
 	Elements []string // The new column for each of Arrays.
 	IsLeft   bool     // An empty array gives one row with default elements.
+	// IsCount says that Arrays is one UInt64 column, which holds how often to repeat each row, and that there are no Elements. Only a
+	// coordinator runs such a step.
+	IsCount bool `cbor:"-"`
 }
 
 // Join is a hash join. The rows of Right are collected first, under the name RightName.
@@ -175,6 +178,8 @@ type Aggregate struct {
 	TotalsFilter Expression
 	// IsPerShard says that the result may have a row for each shard and group, as that of a materialized view.
 	IsPerShard bool `cbor:",omitempty"`
+	// AllowsPartialCounts says that the only call is count(), and that the result may divide it among several rows with the same keys.
+	AllowsPartialCounts bool `cbor:"-"`
 }
 
 // AggregateCall is Function(Parameters)(Arguments) AS Name.

@@ -8,9 +8,6 @@ import (
 	"lodestone.example/lodestone.git/internal/sql"
 )
 
-// maximumCopyBatch is how many copies of a row one array stands for.
-const maximumCopyBatch = 4096
-
 // applySetOperator plans EXCEPT or INTERSECT of two branches with the columns fields. The shards count the copies of each row in each
 // branch, and the difference or the minimum of the counts is how often the result has that row.
 func (a *analyzer) applySetOperator(operator sql.SetOperator, branches []*Pipeline, fields []column.Field) (*Pipeline, error) {
@@ -20,7 +17,7 @@ func (a *analyzer) applySetOperator(operator sql.SetOperator, branches []*Pipeli
 	zero := &sql.Literal{Value: uint64(0)}
 	for side, branch := range branches {
 		count := AggregateCall{Name: a.newName("count()", column.UInt64), Function: "count"}
-		branch.addStep(Step{Aggregate: &Aggregate{Keys: listDistinctNames(branch.Output), Calls: []AggregateCall{count}}})
+		branch.addStep(Step{Aggregate: &Aggregate{Keys: listDistinctNames(branch.Output), Calls: []AggregateCall{count}, AllowsPartialCounts: true}})
 		zeros, err := a.addColumns(branch, newCast(zero, column.UInt64))
 		if err != nil {
 			return nil, err
@@ -47,26 +44,9 @@ func (a *analyzer) applySetOperator(operator sql.SetOperator, branches []*Pipeli
 	if operator == sql.ExceptDistinct || operator == sql.IntersectDistinct {
 		return result, nil
 	}
-	return result, a.repeatRows(result, newCast(copyCount, column.UInt64))
-}
-
-// repeatRows repeats each row copyCount times, in two steps, so that a frequent row needs no large array.
-func (a *analyzer) repeatRows(pipeline *Pipeline, copyCount sql.Expression) error {
-	addRange := func(arguments ...sql.Expression) (sql.Expression, error) {
-		arrays, err := a.addColumns(pipeline, sql.NewCall("range", arguments...))
-		if err != nil {
-			return nil, err
-		}
-		element := a.newName("", a.types[arrays[0]].ElementType())
-		pipeline.addStep(Step{ArrayJoin: &ArrayJoin{Arrays: arrays, Elements: []string{element}}})
-		return sql.NewIdentifier(element), nil
-	}
-	batchSize := &sql.Literal{Value: uint64(maximumCopyBatch)}
-	start, err := addRange(&sql.Literal{Value: uint64(0)}, copyCount, batchSize)
-	if err == nil {
-		_, err = addRange(newCast(sql.NewCall("least", sql.NewCall("minus", copyCount, start), batchSize), column.UInt16))
-	}
-	return err
+	counts, err := a.addColumns(result, newCast(copyCount, column.UInt64))
+	result.addStep(Step{ArrayJoin: &ArrayJoin{Arrays: counts, IsCount: true}})
+	return result, err
 }
 
 func listDistinctNames(names []string) []string {
