@@ -23,6 +23,7 @@ type rowFacts struct {
 	isUndecidable, isSetAside bool
 	// isHeldForOffsets says that an operator has been shown it as a batch that overlaps, or is misplaced.
 	isHeldForOffsets bool
+	supersededAt     time.Duration // When salvage has last set a file with it aside as superseded.
 }
 
 func (o *oracle) getRow(key rowKey) *rowFacts {
@@ -162,10 +163,7 @@ func (o *oracle) checkReplay(replayed *share, result insertion.Result, a *attemp
 	case result.Kind == insertion.Conflict:
 		o.checkConflict(replayed.insert, shares, a)
 		o.getRow(replayed.key).isUndecidable = true
-	case result.Kind == insertion.RefusedRange:
-		row := o.getRow(replayed.key)
-		row.isUndecidable = row.isUndecidable || o.mayLackProof(replayed, a)
-	case result.Kind == insertion.Undecided:
+	case result.Kind == insertion.RefusedRange, result.Kind == insertion.Undecided:
 	case index >= 0:
 		if row := o.getRow(replayed.key); shares[index].partition != replayed.partition {
 			row.movedTo = append(row.movedTo, shares[index].share)
@@ -220,8 +218,6 @@ func (o *oracle) checkRows() {
 		for _, s := range row.acknowledged {
 			switch {
 			case isPresent[key] || row.isExpired || o.isDropped(s) || slices.ContainsFunc(row.movedTo, o.isDropped):
-			case row.isSetAside && !s.block.Stream.IsZero():
-				o.recordCoverage("batch set aside")
 			case s.builtAt < row.dequeuedAt:
 			case row.isSetAside || o.catalog.isUndetermined(s) || o.isResent(s):
 			case o.isDestroyed(s) && o.mayDestroyRows():

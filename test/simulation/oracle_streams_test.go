@@ -42,7 +42,9 @@ func (o *oracle) consumeOffsets(m *model, entry *manifest.Entry, block manifest.
 	for _, key := range listOffsets(block.Stream) {
 		consumer, isConsumed := m.consumers[key]
 		hasRecord := hasRecordOf(shares, key)
-		if isConsumed && (consumer != block.Stream.OffsetRange || !isReplay && (shares == nil || hasRecord && m.unrecorded[key] == nil)) {
+		if isReplay && isConsumed && consumer != block.Stream.OffsetRange && !m.hasRowsAt(key) {
+			o.recordCoverage("reassigned offset")
+		} else if isConsumed && (consumer != block.Stream.OffsetRange || !isReplay && (shares == nil || hasRecord && m.unrecorded[key] == nil)) {
 			o.fail("entry %s consumes offset %d of %s again, as %s after %s", entry.Position, key.offset, key.name, block.Stream.OffsetRange, consumer)
 		}
 		switch m.consumers[key] = block.Stream.OffsetRange; {
@@ -63,6 +65,16 @@ func (o *oracle) consumeOffsets(m *model, entry *manifest.Entry, block manifest.
 	} else if m.pausedVersion != 0 && !o.catalog.hasResumedAfter(m.pausedVersion) {
 		o.fail("entry %s has %s, although the history can have forgotten removed offsets at version %d", entry.Position, block.Stream, m.pausedVersion)
 	}
+}
+
+// hasRowsAt reports whether a batch with the offset of key has rows in m.
+func (m *model) hasRowsAt(key offsetKey) bool {
+	for s := range m.iterateShares {
+		if slices.Contains(listOffsets(s.block.Stream), key) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasRecordOf reports whether shares, which are of one batch, have the record of key.
@@ -204,7 +216,9 @@ func (o *oracle) isResent(saved *share) bool {
 			m := g.nodes[0].applied.model
 			// checkStreams allows an unrecorded offset only after a drop or SKIP STREAM.
 			isDropped := m.unrecorded[key] != nil || slices.ContainsFunc(m.removed, func(s loggedShare) bool {
-				return s.partition == saved.partition && slices.Contains(listOffsets(s.block.Stream), key) && o.isDropped(s.share)
+				// A record that was dropped before saved is no replacement: the offset had counted once, and saved has repeated it on another branch.
+				wasDropped, _ := o.catalog.committed.getRowState(s.share, saved.version)
+				return s.partition == saved.partition && slices.Contains(listOffsets(s.block.Stream), key) && o.isDropped(s.share) && !wasDropped
 			})
 			isStored = isStored || m.consumers[key] != schema.OffsetRange{} && (!isDropped || isReported)
 		}
@@ -216,26 +230,20 @@ func (o *oracle) isResent(saved *share) bool {
 	return true
 }
 
-// hasDestroyedReplacement reports whether a later batch has logged the record of saved at key, and faults, but no drop, have removed that copy.
+// hasDestroyedReplacement reports whether salvage has set saved aside as superseded, after a later batch had logged its record at key, and
+// before faults, but no drop, removed that copy.
 func (o *oracle) hasDestroyedReplacement(saved *share, key offsetKey) bool {
+	supersededAt := o.getRow(saved.key).supersededAt
 	for _, records := range o.contents {
 		if slices.ContainsFunc(records, func(r insertRecord) bool {
 			return r.key.number != saved.key.number && r.isLogged && r.builtAt > saved.builtAt && r.partition == saved.partition &&
-				slices.Contains(listOffsets(r.block.Stream), key) && !o.isDropped(r.share) && o.isDestroyed(r.share)
+				slices.Contains(listOffsets(r.block.Stream), key) && !o.isDropped(r.share) && o.isDestroyed(r.share) &&
+				r.builtAt < supersededAt && supersededAt <= o.getRow(r.key).damagedAt
 		}) {
 			return o.mayDestroyRows()
 		}
 	}
 	return false
-}
-
-// mayLackProof reports whether the history of a can have forgotten that it has consumed its offsets with the batch of replayed.
-// A drop or a void must have removed all rows of that batch, and the position of a file proves nothing across a fork or
-// --from-parts. Salvage then has to hold the file for the operator.
-func (o *oracle) mayLackProof(replayed *share, a *attempt) bool {
-	m := a.leader.applied.model
-	isOfBatch := func(s loggedShare) bool { return s.key.number == replayed.key.number }
-	return (o.hasForked || m.isRebuilt) && m.listShares(replayed.key.number) == nil && slices.ContainsFunc(slices.Concat(m.removed, m.voided), isOfBatch)
 }
 
 func (m *model) addRemoved(s loggedShare) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/deletion"
 	"lodestone.example/lodestone.git/internal/protocol/growth"
@@ -16,6 +17,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/protocol/reservation"
+	"lodestone.example/lodestone.git/internal/protocol/stream"
 )
 
 const salvageRetryDelay = 200 * time.Millisecond
@@ -23,10 +25,11 @@ const salvageRetryDelay = 200 * time.Millisecond
 // salvageRun performs the I/O of one pass over the salvage directory, or of one `lodestone salvage` over the held files.
 type salvageRun struct {
 	*node
-	owner     *process
-	startedAt time.Duration
-	history   replay.History
-	contents  map[string][]insertRecord
+	owner      *process
+	startedAt  time.Duration
+	startIndex uint64
+	history    replay.History
+	contents   map[string][]insertRecord
 	// replayedRows is contents after the deletes. lacksDelete has replay.File.LacksDelete.
 	replayedRows map[string][]insertRecord
 	lacksDelete  map[string]bool
@@ -42,7 +45,7 @@ func (n *node) newSalvageRun(contents map[string][]insertRecord) *salvageRun {
 	history := replay.History{Table: n.machine.GetSalvageTable(), CanKeyVary: n.canKeyVary || !n.profile.isScripted && n.chance(0.5)}
 	history.Definition = &schema.Table{}
 	mustSucceed(history, json.Unmarshal(history.Table.Definition, history.Definition))
-	r := &salvageRun{node: n, owner: n.process, startedAt: n.now, history: history, contents: maps.Clone(contents), reasons: map[*replay.File]replay.Reason{}}
+	r := &salvageRun{node: n, owner: n.process, startedAt: n.now, startIndex: n.machine.Manifest().Index(), history: history, contents: maps.Clone(contents), reasons: map[*replay.File]replay.Reason{}}
 	r.replayedRows, r.lacksDelete = map[string][]insertRecord{}, map[string]bool{}
 	for name, records := range contents {
 		rows, err := n.readRows(name, records)
@@ -100,7 +103,28 @@ func (n *node) resolveHeldFiles(isCommand bool) {
 		})
 		r.files = append(r.files, file)
 	}
+	if isCommand {
+		r.checkOffsets()
+	}
 	r.replayBatches(replay.PlanBatches(r.files), r.removeHeldFiles)
+}
+
+// checkOffsets sets the OffsetCheck of the files.
+func (r *salvageRun) checkOffsets() {
+	state := r.machine.Manifest()
+	for _, file := range r.files {
+		if !r.machine.IsIndexedThrough(state.Head.Position) {
+			continue
+		}
+		file.OffsetCheck = stream.NewOffsetCheck(state, column.MapSlice(file.Inserts, func(insert replay.Insert) schema.StreamRange { return insert.Block.Stream }))
+		for _, writes := range r.disk.journal.blocks {
+			for _, write := range writes {
+				if file.OffsetCheck.NeedsRecord(write) {
+					file.OffsetCheck.AddRecord(state, write)
+				}
+			}
+		}
+	}
 }
 
 // isDroppedWithoutOrder reports whether a statement has dropped rows, and the catalog cannot order file with it. The runbook
@@ -119,6 +143,11 @@ func (r *salvageRun) findRecord(file *replay.File, block manifest.Block) insertR
 func (r *salvageRun) keepFile(file *replay.File, reason replay.Reason) {
 	r.log("%s keeps %s as %s", names[r.replica], file.Name, reason)
 	r.recordCoverage(string(reason) + " salvage")
+	for _, record := range r.contents[file.Name] {
+		if reason == replay.Superseded {
+			r.oracle.getRow(record.key).supersededAt = r.now
+		}
+	}
 	if delete(r.disk.salvage, file.Name); reason.IsHeld() {
 		r.disk.held[file.Name], r.disk.holdReasons[file.Name] = r.contents[file.Name], reason
 	} else {
@@ -264,10 +293,13 @@ func (r *salvageRun) removeHeldFiles() {
 		if reason := r.reasons[file]; reason == replay.Detached || reason == replay.Paused || reason.IsHeld() && !r.isCommand {
 			delete(r.contents, file.Name)
 		}
+		if r.isCommand && r.reasons[file] == replay.Overlap && file.OffsetCheck != nil && r.machine.Manifest().ReconsumedAt > r.startIndex {
+			delete(r.contents, file.Name) // Another replay has outdated its check, so `salvage list` can still show it as replayable.
+		}
 		for _, record := range r.contents[file.Name] {
 			row := r.oracle.getRow(record.key)
 			row.isHeldForOffsets = row.isHeldForOffsets || r.reasons[file] == replay.Overlap || r.reasons[file] == replay.Misplaced
-			row.isSetAside = row.isSetAside || row.isUndecidable && (r.reasons[file] == replay.Conflict || r.reasons[file] == replay.Overlap)
+			row.isSetAside = row.isSetAside || row.isUndecidable && r.reasons[file] == replay.Conflict
 		}
 	}
 	r.recordCoverage("salvage command")

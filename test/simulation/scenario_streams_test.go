@@ -25,6 +25,7 @@ var streamScenarios = []scenario{
 	{name: "resent-batch-is-dropped-beside-detached-one", holdsInserts: true, run: runResentBatchIsDroppedBesideDetachedOne},
 	{name: "voided-batch-returns", run: runVoidedBatchReturns},
 	{name: "overlap-beside-voided-rows", destroysRows: true, holdsInserts: true, run: runOverlapBesideVoidedRows},
+	{name: "reassigned-offsets", destroysRows: true, holdsInserts: true, run: runReassignedOffsets},
 	{name: "fork-misses-drop-of-batch", run: runForkMissesDropOfBatch},
 	{name: "from-parts-with-overlapping-batches", holdsInserts: true, run: runFromPartsWithOverlappingBatches},
 	{name: "adopted-batch-is-voided", run: runAdoptedBatchIsVoided},
@@ -66,6 +67,9 @@ var streamMutations = []mutation{
 	{"stream-superseded-after-drop", "resent-batch-is-dropped-beside-detached-one", "lacks the saved", []edit{{
 		"protocol/replay/classify.go", "if !slices.ContainsFunc(candidate.Shares, h.hasSurvivedDrop) {", "if true {",
 	}}},
+	{"stream-reassignment", "reassigned-offsets", "has 0 copies", []edit{{verdictPath, "offsets.To <= segmentEnd && s.isCheckValid(block):", "false:"}}},
+	{"stream-reassigned-proof", "reassigned-offsets", consumedAgain, []edit{{"protocol/manifest/partial_batches.go", "m.ReassignedAt = m.Index()", "_ = m"}}},
+	{"stream-offset-check", "reassigned-offsets", consumedAgain, []edit{{"protocol/stream/offset_check.go", "c.taken.Add(write.Stream)", "_ = c"}}},
 	{"stream-missed-drop", "fork-misses-drop-of-batch", notPaused, []edit{{recoveryPath, "case mayLackEntries && (", "case false && ("}}},
 	{"stream-earlier-resume", "fork-misses-drop-of-batch", notPaused, []edit{{recoveryPath, "table.Streams.ResumedVersion > state.StreamPause.Version", "table.Streams.ResumedVersion > 0"}}},
 	{"stream-rebuilt-pause", "from-parts-with-overlapping-batches", notPaused, []edit{{recoveryPath, "case state.NeedsInspection():", "case false:"}}},
@@ -296,6 +300,24 @@ func runOverlapBesideVoidedRows(s *script, r1, r2, r3 *node) {
 	r2.start()
 	s.waitForSync(r3, r1, r2)
 	s.checkHeld(r2, replay.Overlap)
+}
+
+// The operator replays a batch of the abandoned branch, because its replacement is voided. An old disk then returns that replacement.
+func runReassignedOffsets(s *script, r1, r2, r3 *node) {
+	var abandoned *insert
+	forkAfter(s, r1, r2, r3, func() { abandoned = s.saveBatch(0, 2) })
+	replacement := s.saveBatch(0, 3)
+	s.waitForMerges(r3, r1)
+	oldDisk := r1.disk.copyAsOld()
+	voidFiles(s, r1, r3)
+	r2.start()
+	s.checkHeld(r2, replay.Overlap)
+	s.replayHeldFiles(r2)
+	s.checkCopies(abandoned, "3", 1)
+	s.restartWithDisk(r1, oldDisk)
+	s.checkHeld(r1, replay.Overlap)
+	s.replayHeldFiles(r1)
+	s.checkCopies(replacement, "3", 0)
 }
 
 func runForkMissesDropOfBatch(s *script, r1, r2, r3 *node) {

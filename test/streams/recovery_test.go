@@ -9,6 +9,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
@@ -223,4 +224,33 @@ func TestRandomIDsAvoidDeadShard(t *testing.T) {
 		return nil
 	})
 	f.requireResult(fmt.Sprintf("SELECT count() BETWEEN %d AND %d FROM events", savedCount, savedCount+unknownCount), "1")
+}
+
+// Both copies of a batch that was sent again are voided. The first attempt, with other boundaries, then returns on an old disk.
+func TestHeldBatchReturnsOffsetsWithoutRows(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	f.query("SYSTEM STOP MERGES events")
+	holder := f.forkWithout(func() {
+		f.save("s", 0, 10)
+		f.save("s", 10, 20)
+	}, "--abandon-ddl")
+	f.query("ALTER TABLE events RESUME STREAMS")
+	f.save("s", 0, 15)
+	for _, node := range f.Nodes[1:] {
+		node.MustExecuteWithRetries(t, client.Request{Query: "SYSTEM SYNC REPLICA events"})
+	}
+	for _, node := range f.Nodes[1:] {
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "tables", "*", "parts", "*"))
+		require.NoError(t, errors.Join(err, errors.Join(column.MapSlice(paths, os.Remove)...)))
+	}
+	for _, node := range f.Nodes[1:] {
+		node.MustExecuteWithRetries(t, client.Request{Query: "SYSTEM RESTART REPLICA events"})
+	}
+	f.waitForCommand("restore --void-missing --keep-unproven", 0, "")
+	f.save("s", 15, 20)
+	f.startNodes(holder)
+	f.waitForCommand("salvage list", 2, `has the offsets [0, 10) of stream "s"`)
+	f.waitForCommand("salvage replay --all", 2, `has the offsets [10, 20) of stream "s"`)
+	f.requireResult("SELECT count(), uniqExact(id), countIf(id < 10) FROM events", "15\t15\t10")
 }

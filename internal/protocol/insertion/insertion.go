@@ -141,6 +141,7 @@ func (i *Insertion) CreateCommit(grant replication.Reply, parts []Part) *replica
 		case i.isWritten[offset]:
 			commit.Insert.Blocks = append(commit.Insert.Blocks, manifest.InsertedBlock{
 				ID: block.ID, BlockIdentity: block.BlockIdentity, Parts: partIndexes[offset], IsPartial: block.IsPartial, BlockOrigin: block.GetOrigin(),
+				IsReassigned: block.CheckedPosition != manifest.Position{},
 			})
 		case verdict.Kind == manifest.RefusedRange:
 			i.results[offset] = Result{Kind: RefusedRange, Range: verdict.Range, MayBeWritten: i.mayBeWritten[offset] && !verdict.Range.IsFinal()}

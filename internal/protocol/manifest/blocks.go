@@ -87,6 +87,8 @@ type Block struct {
 	// IsFromFile marks a batch of a stream that a salvage or a backup offers. SourcePosition is that of such a file, or zero.
 	IsFromFile     bool     `cbor:"70,keyasint,omitempty"`
 	SourcePosition Position `cbor:"71,keyasint,omitzero"`
+	// CheckedPosition, if not zero, is one at which the offsets of such a batch were consumed, and had no rows. See stream.OffsetCheck.
+	CheckedPosition Position `cbor:"73,keyasint,omitzero"`
 	// IsPartial says that those files lack partitions of the batch which no drop has removed. The leader gets it only with the commit.
 	IsPartial bool `cbor:"-"`
 	// SourceEndOffset, if not 0, is the end of the stream at its source. The leader keeps it in memory, as a measure of the lag.

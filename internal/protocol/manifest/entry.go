@@ -115,6 +115,8 @@ type InsertedBlock struct {
 	Parts []int `cbor:"11,keyasint"`
 	// IsPartial is that of the Block.
 	IsPartial bool `cbor:"12,keyasint,omitempty"`
+	// IsReassigned says that another batch can have consumed its offsets. See Block.CheckedPosition.
+	IsReassigned bool `cbor:"13,keyasint,omitempty"`
 	BlockOrigin
 }
 

@@ -131,6 +131,9 @@ type Summary struct {
 	StreamPause StreamPause     `cbor:"70,keyasint,omitzero"` // The last one, which RESUME STREAMS can have ended.
 	// HasAdoptedBatches says that a history from part files has found offsets in them. See UnadoptedRanges.
 	HasAdoptedBatches bool `cbor:"71,keyasint,omitempty"`
+	// ReconsumedAt is the index of the last batch whose offsets were consumed before, and ReassignedAt that of the last with IsReassigned.
+	ReconsumedAt uint64 `cbor:"72,keyasint,omitempty"`
+	ReassignedAt uint64 `cbor:"73,keyasint,omitempty"`
 
 	Views ViewHistory `cbor:"100,keyasint,omitzero"`
 	// DeletedAt is the index of the last change with DeleteRows.

@@ -66,8 +66,15 @@ func (m *Manifest) setPartialBatch(batch PartialBatch, isWhole bool) {
 func (m *Manifest) applyBatch(insert *Insert, block *InsertedBlock) {
 	offsets := block.Stream
 	index, wasPartial := m.FindPartialBatch(offsets)
+	wasConsumed := m.Consumed[offsets.Name].ListGaps(offsets.OffsetRange) == nil
+	if wasConsumed {
+		m.ReconsumedAt = m.Index()
+	}
+	if block.IsReassigned {
+		m.ReassignedAt = m.Index()
+	}
 	// A batch that returns dropped or voided rows was whole before.
-	if wasPartial || block.IsPartial && m.Consumed[offsets.Name].ListGaps(offsets.OffsetRange) != nil {
+	if wasPartial || block.IsPartial && !wasConsumed {
 		var savedPartitions []string
 		if wasPartial {
 			savedPartitions = slices.Clone(m.PartialBatches[offsets.Name][index].SavedPartitions)

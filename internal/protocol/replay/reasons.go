@@ -57,7 +57,7 @@ var holdDescriptions = map[Reason]string{
 	Reappeared: "an operator has discarded another copy of it",
 	Equal:      "the table has an insert with the same values, which can be its retry; if there were two, send one again with a new token",
 	Conflict:   "the table has its token with other values, or only a part of it in other partitions; send the absent rows with a new token",
-	Overlap:    "other batches of its stream have consumed some of its offsets; the producer has to send the others",
+	Overlap:    "its stream has consumed some of its offsets, possibly with other batches; a replay needs all to be consumed, and none to have rows in the table",
 	Misplaced:  "its stream has moved to another shard, to which the producer has to send its offsets",
 	Paused:     "the streams were paused after --abandon-ddl; a replay needs ALTER TABLE ... RESUME STREAMS first",
 	Schema:     "the file does not fit the table; send its inserts again",

@@ -52,7 +52,9 @@ type File struct {
 	LacksDelete bool
 	// MayHaveAbandonedDelete says that a replay writes only the rows that such a delete has left. See deletion.ErrAbandoned.
 	MayHaveAbandonedDelete bool
-	HoldReason             Reason // Under which salvage has kept the file before, if it has.
+	// OffsetCheck, if not nil, lets an operator replay its batches whose offsets no rows have.
+	OffsetCheck *stream.OffsetCheck
+	HoldReason  Reason // Under which salvage has kept the file before, if it has.
 }
 
 // GetVersion returns the highest table version among the inserts.
@@ -92,6 +94,7 @@ func (b *Batch) OfferBlock(index int, table *manifest.Table) manifest.Block {
 	if block.IsFromFile = !block.Stream.IsZero(); block.IsFromFile {
 		source := b.Sources[index][0]
 		block.SourcePosition = manifest.Position{Epoch: source.Epoch, Index: source.MaxIndex}
+		block.CheckedPosition = source.OffsetCheck.GetCheckedPosition(block.Stream)
 		block.IsPartial = !b.GetCandidate(index, manifest.Verdict{}).isWhole(table)
 	}
 	return block

@@ -33,7 +33,12 @@ func (s Shard) knowsPlacement() bool {
 func (s Shard) Decide(block manifest.Block, byID manifest.Verdict, indexed []manifest.BlockWrite) manifest.Verdict {
 	hasRows := byID.Kind != manifest.NewBlock
 	partialIndex, isPartial := s.State.FindPartialBatch(block.Stream)
+	isOtherProposal := func(proposed schema.OffsetRange) bool {
+		return proposed != block.Stream.OffsetRange && block.Stream.Overlaps(proposed)
+	}
 	switch {
+	case block.IsFromFile && slices.ContainsFunc(s.Proposed[block.Stream.Name], isOtherProposal): // It can reassign the offsets.
+		return refuseRange(manifest.RangeRefusal{Cause: manifest.UndecidedRange})
 	case block.IsFromFile && (hasRows || isPartial || s.hasLogged(block, indexed)):
 		return byID // No other batch has its offsets, so it can return the partitions that it has lost.
 	case s.ProposedPartial[block.Stream.Name] != nil: // Only its application tells which offsets remain to be sent.
@@ -72,10 +77,13 @@ func decideRepeat(partial manifest.PartialBatch, block manifest.Block, byID mani
 	return manifest.Verdict{Kind: manifest.PartialBlock, SavedPartitions: saved}
 }
 
-// hasLogged reports whether the history has consumed the offsets of block with this batch.
+// hasLogged reports whether the history has consumed the offsets of block with this batch, and has reassigned none since.
 func (s Shard) hasLogged(block manifest.Block, indexed []manifest.BlockWrite) bool {
-	return block.SourcePosition != manifest.Position{} && s.State.HasIndexedHistory(block.SourcePosition) ||
-		slices.ContainsFunc(indexed, s.State.HasConsumedWith)
+	source := block.SourcePosition
+	return source != manifest.Position{} && s.State.HasIndexedHistory(source) && source.Index >= s.State.ReassignedAt ||
+		slices.ContainsFunc(indexed, func(write manifest.BlockWrite) bool {
+			return s.State.HasConsumedWith(write) && write.Position.Index >= s.State.ReassignedAt
+		})
 }
 
 func (s Shard) findRefusal(block manifest.Block) manifest.RangeRefusal {
@@ -104,6 +112,7 @@ func (s Shard) findRefusal(block manifest.Block) manifest.RangeRefusal {
 	overlapsOffsets := func(batch manifest.PartialBatch) bool { return batch.Overlaps(offsets.OffsetRange) }
 	mayLackRows := s.State.VoidedAt != 0 || s.State.RebuiltIn != 0 || slices.ContainsFunc(s.State.PartialBatches[offsets.Name], overlapsOffsets)
 	switch {
+	case offsets.To <= segmentEnd && s.isCheckValid(block):
 	case block.IsFromFile && gap.From >= offsets.To && !mayLackRows:
 		return manifest.RangeRefusal{Cause: manifest.SupersededRange}
 	case gap.From <= offsets.From && slices.Contains(partial, gap):

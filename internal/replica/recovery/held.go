@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/durable"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
+	"lodestone.example/lodestone.git/internal/protocol/stream"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -144,7 +146,46 @@ func (p *salvagePass) openHeldFiles(ctx context.Context) (*heldSet, error) {
 		}
 	}
 	replay.SortByEvidence(held.files)
+	if p.checksOffsets {
+		return held, p.checkOffsets(ctx, held.files)
+	}
 	return held, nil
+}
+
+// checkOffsets sets the OffsetCheck of files, if they have batches of streams. It reads the whole block ID index.
+func (p *salvagePass) checkOffsets(ctx context.Context, files []*replay.File) error {
+	var batches []schema.StreamRange
+	err := replay.ScanChunks(files, func(_ *replay.File, insert replay.Insert) {
+		if !insert.Block.Stream.IsZero() {
+			batches = append(batches, insert.Block.Stream)
+		}
+	}, func() error { return nil })
+	if err != nil || batches == nil {
+		return err
+	}
+	if err := p.waitForCommittedEntries(ctx); err != nil {
+		return err
+	}
+	var check *stream.OffsetCheck
+	p.Group.RunLocked(func() {
+		if state := p.Machine.Manifest(); p.Machine.IsIndexedThrough(state.Head.Position) {
+			check = stream.NewOffsetCheck(state, batches)
+		}
+	})
+	if check == nil {
+		return nil
+	}
+	for _, file := range files {
+		file.OffsetCheck = check
+	}
+	return p.Blocks.ScanBlockWrites(func(writes []manifest.BlockWrite) error {
+		for _, write := range writes {
+			if check.NeedsRecord(write) {
+				p.Group.RunLocked(func() { check.AddRecord(p.Machine.Manifest(), write) })
+			}
+		}
+		return ctx.Err()
+	})
 }
 
 // filterInserts removes from the scans of file the records that isKept refuses.

@@ -124,6 +124,7 @@ func (g *Salvager) formatFileID(file *replay.File) string {
 
 // listHeldInserts begins with a review, so that no file remains held if the result is empty.
 func (p *salvagePass) listHeldInserts(ctx context.Context) (inserts []HeldInsert, err error) {
+	p.checksOffsets = true
 	held, err := p.reviewHeldFiles(ctx, func(candidate replay.Candidate, reason replay.Reason) {
 		candidate.IsApproved = true
 		blockID := candidate.Block.ID
@@ -177,6 +178,7 @@ func (p *salvagePass) markRetriedInserts(ctx context.Context, files []*replay.Fi
 
 // replayHeldInserts writes each selected insert as one entry, unless the group has it or replay.ClassifyInsert still holds it.
 func (p *salvagePass) replayHeldInserts(ctx context.Context, isSelected map[string]bool) error {
+	p.checksOffsets = true
 	held, err := p.openHeldFiles(ctx)
 	if err != nil {
 		return err

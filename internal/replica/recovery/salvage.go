@@ -80,6 +80,8 @@ type salvagePass struct {
 	*Salvager
 	*replayer
 	history replay.History
+	// checksOffsets makes openHeldFiles call checkOffsets, which is too slow for the periodic reviews.
+	checksOffsets bool
 }
 
 // runPass calls run once the replica has applied the newest table that it knows, while no other pass runs.
