@@ -30,7 +30,7 @@ It also refused every backup with a moved token, which is every backup of old ro
 | The fence suffices for queries. | Reading: an added shard can log its table, and acknowledge an insert, before any old shard has the fence. | Its start waits for one original shard. |
 | Only stale reads can count a reload twice. | Reading: a confirmed query can read the former home before a drop, and the present one after the retry. | Plans carry the last drop, and the lookup has an exact version, so the present home logs that drop first. |
 | Salvage can hold every insert in a former home. | Reading: inserts with `insert_shard_id`, such as archives, would be held after every fork. | Only those from before the move, or not written whole |
-| A lookup makes an operator's replay safe. | Writing the oracle's exceptions: the added shard can have lost the retry in a fork, and salvage it later. | The replay is refused until that shard has all its replicas and no salvage. A replaced disk that returns later remains a known limit. |
+| A lookup makes an operator's replay safe. | Writing the oracle's exceptions: the added shard can have lost the retry in a fork, and salvage it later. | The replay is refused until that shard has all its replicas and no salvage. [A replaced disk that returns later](queue-order-and-forced-restores.md#a-moved-token-counted-twice) is held. |
 | A repeat always has the duplicate header. | Tests on one core, where a slow shard's inserts can be queued | The tests count rows. |
 | A node can exit when its own catalog retires its address. | Reading: a node at a reused address can have only the first of two records. | Only the refusal of a peer in its shard ends it. |
 

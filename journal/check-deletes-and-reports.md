@@ -60,7 +60,7 @@ that changed the copies, so a replacement that the protocol loses on undamaged d
 
 It is wider than the two seeds need. It does not check that salvage set the first batch aside as `superseded`, or that it did so before the replacement was destroyed, and `isLogged`
 holds for an abandoned branch too. So after a fork, the loss of the replacement and a skip, it would also excuse a salvage that discards an intact first batch instead of holding it as `overlap`.
-Recording the verdict `superseded` in `rowFacts`, and requiring that it precedes `damagedAt` of the replacement, would close most of that. This is not done.
+Recording the verdict `superseded` in `rowFacts`, and requiring that it precedes `damagedAt` of the replacement, would close most of that. That was [done later](queue-order-and-forced-restores.md#the-oracle).
 
 ## The loosened checks
 

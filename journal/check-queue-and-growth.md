@@ -35,8 +35,8 @@ Most were found with a *held queue*. Two shards reach the third only through pro
 | Salvage lists an acknowledged insert as only `unlogged`, although one of its shares was logged. Another share had expired on the holder, and had a staged copy elsewhere. | Fixed in 72323b41, which the tester did not verify; seed 2803001 |
 | On starved cores most DDL times out, for minutes and without a fault. It has the symptom of [TEST-19](bugs/TEST-19.md). | Open; seed 2803002. After 10c67ee8, 12 nodes on 4 busy cores still refused over half of the deletes. |
 | `restore --from-parts` waits for two running replicas if the third had never started the group, as after `ADD SHARDS` or `CREATE TABLE` while it was down. `--assume-lost` of both then restores the rows. 67d36b3c does the same. | Open as [HANG-46](bugs/HANG-46.md); seed 2803010 |
-| The queue acknowledges what the home would refuse: a token with other values, which is kept as rejected, and a retry of detached rows, which stay detached. Only the home can know. The external checker reports both. | Open, by design; seed 2803011 |
-| A retry can overtake its queued copy. Across a `DETACH PARTITION` its rows are then visible, in place of code 36. Across `DROP COLUMN` and `ADD COLUMN` of one name, they fill the new column. They count once. | Open |
+| The queue acknowledges what the home would refuse: a token with other values, which is kept as rejected, and a retry of detached rows, which stay detached. Only the home can know. The external checker reports both. | Seed 2803011. The retry is [no longer queued](queue-order-and-forced-restores.md); the conflict remains by design. |
+| A retry can overtake its queued copy. Across a `DETACH PARTITION` its rows are then visible, in place of code 36. Across `DROP COLUMN` and `ADD COLUMN` of one name, they fill the new column. They count once. | [Fixed](queue-order-and-forced-restores.md) |
 
 Each fix of the queue was verified with the script that had found the defect. The corrected text was only read.
 

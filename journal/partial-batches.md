@@ -54,6 +54,6 @@ which batch had consumed the offsets. The file is held as `overlap`, and `status
 | The position of the file is in the adopted history | `--from-parts` can adopt files of two branches, so the offsets can belong to another batch. A replay would double them. |
 | The same, within one epoch | A file that was merged after an earlier `--from-parts` can mix branches. |
 | The boundaries of all adopted batches in the manifest | It would grow with every batch. |
-| A scan of all insert records before a replay | It is exact, but the other batch can return from a void too, so the leader needs another stored rule, and a view can have counted that batch. Not built. |
+| A scan of all insert records before a replay | It is exact, but the other batch can return from a void too, so the leader needs another stored rule, and a view can have counted that batch. [Built later](queue-order-and-forced-restores.md#a-held-batch-could-not-be-replayed). |
 
 Of the 50,000 stream schedules from seed 280100000, two failed: 280110602 and 280118449, both above. They completed 4,136 offsets of partial batches, and two saved batches stayed held.
