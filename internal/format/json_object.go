@@ -7,15 +7,23 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"lodestone.example/lodestone.git/internal/format/nativeblock"
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/simd"
 	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 )
 
 func (d *jsonDecoder) decodeObject(text []byte) (rest []byte, err error) {
 	d.attempt, d.setCount, d.deferredMembers = d.attempt+1, 0, d.deferredMembers[:0]
 	for position := 0; position == 0 || len(text) == 0 || text[0] != '}'; position++ {
+		if simd.HasAVX2 && position < len(d.predictions) && d.predictions[position].prefixMask != 0 {
+			count, length := scanMembersAVX2(d.predictions[position:], text, d.builder.rowCount, d.attempt)
+			if position, d.setCount, text = position+count, d.setCount+count, text[length:]; count > 0 && text[0] == '}' {
+				break
+			}
+		}
 		if position < len(d.predictions) {
 			prediction := &d.predictions[position]
 			if length := len(prediction.prefix); length > 0 && len(text) > length && text[length] > ' ' && startsWithKey(text, prediction.prefix) {
@@ -42,6 +50,26 @@ func (d *jsonDecoder) decodeObject(text []byte) (rest []byte, err error) {
 	}
 	d.builder.rowCount++
 	return text[1:], nil
+}
+
+// These constants give json_object_amd64.s the layout of another package's type.
+const (
+	stringsDataOffset    = unsafe.Offsetof(column.Strings{}.Data)
+	stringsOffsetsOffset = unsafe.Offsetof(column.Strings{}.Offsets)
+)
+
+// scanMembersAVX2 is decodeMember for the consecutive members that match predictions, and are unsigned integers or strings
+// without \u. It stops before any other, near the end of text, and where a vector would have to grow. It leaves at least one byte of text.
+//
+//go:noescape
+func scanMembersAVX2(predictions []predictedKey, text []byte, row, attempt int) (count, length int)
+
+func (p *predictedKey) update(prefix, name []byte, c *jsonColumn, isInexact bool) {
+	const vectorBytes = 32
+	*p = predictedKey{prefix: append(slices.Grow(p.prefix[:0], vectorBytes), prefix...), name: append(p.name[:0], name...), column: c, isInexact: isInexact}
+	if c != nil && !isInexact && len(prefix) <= vectorBytes && (c.scanKind == scanInteger || c.scanKind == scanString) {
+		p.prefixMask = uint32(uint64(1)<<len(prefix) - 1)
+	}
 }
 
 // startsWithKey compares a prefix of the usual length as two overlapping words. text is at least as long.
@@ -135,8 +163,7 @@ func (d *jsonDecoder) decodeUnpredictedMember(start []byte, position int) (rest 
 		return d.decodeNestedObject(string(d.scratch)+".", text)
 	case position < maxPredictedKeys && len(prefix) <= maxPredictedKeyBytes:
 		d.predictions = append(d.predictions, make([]predictedKey, max(position+1-len(d.predictions), 0))...)
-		previous := d.predictions[position]
-		d.predictions[position] = predictedKey{append(previous.prefix[:0], prefix...), append(previous.name[:0], d.memberName...), c, match == inexactKey}
+		d.predictions[position].update(prefix, d.memberName, c, match == inexactKey)
 	}
 	return d.decodeMember(c, d.memberName, match == inexactKey, text)
 }

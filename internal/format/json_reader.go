@@ -48,6 +48,8 @@ type predictedKey struct {
 	name      []byte
 	column    *jsonColumn // Nil for a value to skip.
 	isInexact bool        // The key only resembles the name of the column.
+	// prefixMask has a bit for each byte of prefix, or is zero if scanMembersAVX2 cannot decode the member. prefix then has the capacity of a vector.
+	prefixMask uint32
 }
 
 // deferredMember is a member whose key only resembles the name of its column. It counts if the object lacks the exact name.
