@@ -24,6 +24,16 @@ type ingestCase struct {
 	partitionCount, tableCount int
 }
 
+// nativeProtocol stands in place of a format. Lodestone gets the blocks over the native protocol, and ClickHouse in the format Native.
+const nativeProtocol = "TCP"
+
+func (c ingestCase) getBodyFormat() string {
+	if c.format == nativeProtocol {
+		return "Native"
+	}
+	return c.format
+}
+
 func (c ingestCase) getName() string {
 	name := fmt.Sprintf("%s/%s/%d", c.shape.name, c.format, c.batchRows)
 	if c.partitionCount > 1 {
@@ -41,7 +51,7 @@ func (c ingestCase) getTableName(batchIndex int) string {
 
 // listIngestCases returns the matrix. The batch counts give ClickHouse a few seconds of work in each cell.
 func listIngestCases() (cases []ingestCase) {
-	formats := []string{"Native", "RowBinary", "CSV", "JSONEachRow"}
+	formats := []string{"Native", nativeProtocol, "RowBinary", "CSV", "JSONEachRow"}
 	for _, formatName := range formats {
 		for _, size := range [][2]int{{100, 300}, {1000, 300}, {10_000, 120}, {100_000, 20}, {1_000_000, 8}} {
 			cases = append(cases, ingestCase{eventShape, formatName, size[0], size[1], 1, 1})
@@ -52,10 +62,13 @@ func listIngestCases() (cases []ingestCase) {
 			cases = append(cases, ingestCase{shape, formatName, 10_000, 180 / shape.weight, 1, 1})
 		}
 	}
-	return append(cases,
-		ingestCase{eventShape, "Native", 10_000, 20, 30, 1},
-		ingestCase{eventShape, "Native", 100_000, 12, 30, 1},
-		ingestCase{eventShape, "Native", 1000, 600, 1, 200})
+	for _, formatName := range formats[:2] {
+		cases = append(cases,
+			ingestCase{eventShape, formatName, 10_000, 20, 30, 1},
+			ingestCase{eventShape, formatName, 100_000, 12, 30, 1},
+			ingestCase{eventShape, formatName, 1000, 600, 1, 200})
+	}
+	return cases
 }
 
 type ingestBenchmark struct {
@@ -170,7 +183,7 @@ func (c ingestCase) encodeBodies(seed uint64) ([][]byte, error) {
 				batch.StartTime, batch.Duration = queryDataStart, time.Duration(c.partitionCount)*24*time.Hour
 			}
 			var err error
-			bodies[index], err = format.Encode(c.format, c.shape.fields, c.shape.generate(seed, batch))
+			bodies[index], err = format.Encode(c.getBodyFormat(), c.shape.fields, c.shape.generate(seed, batch))
 			return err
 		})
 	}

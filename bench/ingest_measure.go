@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ClickHouse/ch-go/proto"
 	"golang.org/x/sync/errgroup"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
@@ -64,7 +65,7 @@ func (r *ingestResult) measureClickHouse(ctx context.Context, s *systems, direct
 			return err
 		}
 		quotedPath := strings.NewReplacer(`\`, `\\`, `'`, `\'`).Replace(path)
-		statements[index] = fmt.Sprintf("INSERT INTO ads.%s FROM INFILE '%s' FORMAT %s", c.getTableName(index), quotedPath, c.format)
+		statements[index] = fmt.Sprintf("INSERT INTO ads.%s FROM INFILE '%s' FORMAT %s", c.getTableName(index), quotedPath, c.getBodyFormat())
 	}
 	startMergeCPU, startOtherCPU, err := s.readClickHouseCPU()
 	if err != nil {
@@ -90,6 +91,15 @@ func (r *ingestResult) measureClickHouse(ctx context.Context, s *systems, direct
 
 // measureLodestone charges Lodestone for all its processes until its last merge ends.
 func (r *ingestResult) measureLodestone(ctx context.Context, s *systems, connectionCount int, c ingestCase, bodies [][]byte) error {
+	pools := s.newNativePools(connectionCount)
+	defer pools.close()
+	var inputs []proto.Input
+	for index := 0; index < len(bodies) && c.format == nativeProtocol; index++ {
+		input, err := splitColumns(bodies[index])
+		if inputs = append(inputs, input); err != nil {
+			return err
+		}
+	}
 	err := r.chargeLodestone(ctx, s, func() error {
 		start := time.Now()
 		defer func() { r.insertDuration = time.Since(start) }()
@@ -97,6 +107,9 @@ func (r *ingestResult) measureLodestone(ctx context.Context, s *systems, connect
 		group.SetLimit(connectionCount)
 		for index, body := range bodies {
 			group.Go(func() error {
+				if c.format == nativeProtocol {
+					return pools.insert(ctx, index, "ads."+c.getTableName(index), inputs[index])
+				}
 				_, err := s.execute(ctx, index, client.Request{
 					Query: fmt.Sprintf("INSERT INTO ads.%s FORMAT %s", c.getTableName(index), c.format), Data: body, Token: fmt.Sprint(index),
 				})
