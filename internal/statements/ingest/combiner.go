@@ -16,6 +16,8 @@ import (
 const (
 	// refillPercent is below 100 because a load balancer sends some clients to other nodes, and batches vary in size.
 	refillPercent = 75
+	// minLiveRefillCount concurrent small inserts make the live lane wait for a refill too. Their parts and entries cost more than their rows.
+	minLiveRefillCount = 6
 	// From scatteredPartitionCount partitions, the parts of an insert cost more than its rows, and a concurrent batch would
 	// have most of them again. Such an insert waits longer for the running batch.
 	scatteredPartitionCount = 64
@@ -62,6 +64,8 @@ func (r *commitRequest) getRemainingTime() time.Duration {
 	}
 	return insertTimeout
 }
+
+func (r *commitRequest) isLarge() bool { return r.sizeBytes > maxForwardedBytes }
 
 // getMaxQueueDelay bounds the wait of the request for an earlier batch.
 func (r *commitRequest) getMaxQueueDelay() time.Duration {
@@ -247,10 +251,10 @@ func (c *combiner) runBatch(key queueKey, q *queue, batch []*commitRequest) {
 	if batch[0].err == nil {
 		q.saveTime = time.Now()
 	}
-	if key.lane.isBulk {
+	if key.lane.isBulk || len(batch)+len(q.requests) >= minLiveRefillCount && !slices.ContainsFunc(batch, (*commitRequest).isLarge) {
 		q.expectRefill(batch, min(time.Since(startTime), batch[0].getMaxQueueDelay()))
-		q.isBuildBound = batch[0].buildTime*buildTimeDivisor > time.Since(startTime)
 	}
+	q.isBuildBound = key.lane.isBulk && batch[0].buildTime*buildTimeDivisor > time.Since(startTime)
 	q.runningCount--
 	c.startBatches(key, q)
 	c.mutex.Unlock()

@@ -175,6 +175,8 @@ func (i *Insert) makeCommitRequest(ctx context.Context, request insertid.Request
 	queueLane := i.admission.lane
 	if i.admission.isBusy && len(i.partitions) >= scatteredPartitionCount && i.admission.bufferedBytes > maxForwardedBytes {
 		queueLane = &i.service.bulkLane // Such a backfill is too slow to be known by its volume.
+	} else if i.admission.bufferedBytes <= 32<<10 && i.spill == nil && i.options.Priority == 0 {
+		queueLane = &i.service.liveLane
 	}
 	return &commitRequest{
 		ctx: ctx, Request: request, partitions: i.partitions,
