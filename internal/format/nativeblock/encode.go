@@ -38,6 +38,32 @@ const (
 
 // Append appends the encoding of block. A nil block has no rows.
 func Append(buffer []byte, fields []column.Field, block *column.Block, options Options) []byte {
+	return appendBlock(buffer, fields, block, options, appendVector)
+}
+
+// Stream passes the result of Append to write in pieces, so that a large block of flat columns needs little memory. It returns scratch for reuse.
+func Stream(scratch []byte, fields []column.Field, block *column.Block, write func(piece []byte)) []byte {
+	const pieceRows = 1024
+	scratch = appendBlock(scratch[:0], fields, block, Options{}, func(buffer []byte, vector column.Vector, t *column.Type) []byte {
+		if vector.Len() <= pieceRows || t.LowCardinality || t.Nullable || len(t.Elements) > 0 {
+			return appendVector(buffer, vector, t)
+		}
+		write(buffer)
+		if fixed, isFixed := vector.(column.FixedWidth); isFixed {
+			write(fixed.Bytes())
+			return buffer[:0]
+		}
+		for start := 0; start < vector.Len(); start += pieceRows {
+			buffer = appendVector(buffer[:0], vector.Slice(start, min(start+pieceRows, vector.Len())), t)
+			write(buffer)
+		}
+		return buffer[:0]
+	})
+	write(scratch)
+	return scratch
+}
+
+func appendBlock(buffer []byte, fields []column.Field, block *column.Block, options Options, appendValues func([]byte, column.Vector, *column.Type) []byte) []byte {
 	if options.Revision > 0 {
 		buffer = append(buffer, emptyBlockInfo...)
 	}
@@ -57,7 +83,7 @@ func Append(buffer []byte, fields []column.Field, block *column.Block, options O
 		for range countDictionaries(field.Type) {
 			buffer = binary.LittleEndian.AppendUint64(buffer, dictionaryVersion)
 		}
-		buffer = appendVector(buffer, block.Vectors[index], field.Type)
+		buffer = appendValues(buffer, block.Vectors[index], field.Type)
 	}
 	return buffer
 }

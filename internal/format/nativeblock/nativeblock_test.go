@@ -70,6 +70,18 @@ func TestRoundTripThroughAnyBuffering(t *testing.T) {
 	}
 }
 
+// The hash of a block is stored, so the pieces must have the bytes of Append.
+func TestStreamEqualsAppend(t *testing.T) {
+	for _, rowCount := range []int{0, 1, 1024, 1025, 3000} {
+		fields, block := generateBlock(rand.New(rand.NewPCG(uint64(rowCount), 0)), vectortest.ListTypes(t), rowCount)
+		var actual []byte
+		Stream([]byte("stale"), fields, block, func(piece []byte) { actual = append(actual, piece...) })
+		if expected := Append(nil, fields, block, Options{}); !bytes.Equal(actual, expected) {
+			t.Errorf("%d rows: the %d bytes of the pieces differ from the %d of Append", rowCount, len(actual), len(expected))
+		}
+	}
+}
+
 func TestExchangeWithClientLibrary(t *testing.T) {
 	const revision, rowCount = 54460, 300
 	newColumns := func() (*proto.ColLowCardinality[string], *proto.ColArr[string], *proto.ColNullable[int64], *proto.ColMap[string, uint8]) {

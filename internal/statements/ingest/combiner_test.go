@@ -143,6 +143,31 @@ func TestBatchOfBackfillWaitsForClientsOfLastOne(t *testing.T) {
 	})
 }
 
+func TestLiveBatchWaitsOnlyAfterManySmallInserts(t *testing.T) {
+	for _, c := range []struct {
+		queuedIDs  []byte
+		sizeBytes  int64
+		shouldWait bool
+	}{{[]byte{2, 3, 4, 5, 6}, 100, true}, {[]byte{2, 3, 4, 5}, 100, false}, {[]byte{2, 3, 4, 5, 6}, maxForwardedBytes + 1, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			const batchTime = 10 * time.Millisecond
+			f := newCombinerFixture(1)
+			defer close(f.finish)
+			f.submitInsert(t.Context(), 1, c.sizeBytes)
+			f.expectBatch(t, 1)
+			for _, id := range c.queuedIDs {
+				f.submitInsert(t.Context(), id, c.sizeBytes)
+			}
+			time.Sleep(batchTime)
+			if f.finish <- struct{}{}; c.shouldWait {
+				f.expectBatch(t)
+				time.Sleep(batchTime)
+			}
+			f.expectBatch(t, c.queuedIDs...)
+		})
+	}
+}
+
 func TestBackfillUsesIdleCoresOnlyIfItsBuildsLimitIt(t *testing.T) {
 	const batchTime = 10 * time.Millisecond
 	for _, test := range []struct {

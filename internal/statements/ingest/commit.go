@@ -20,6 +20,8 @@ const (
 	// stays below the 30 s after which the least tolerant client gives up. It grows with the size of the rows.
 	insertTimeout        = 20 * time.Second
 	insertTimeoutPerByte = 100 * time.Nanosecond
+	// Inserts of up to maxTinyInsertBytes share the queue of the live lane, because a second queue would double their parts and entries.
+	maxTinyInsertBytes = 32 << 10
 )
 
 // Commit saves the rows and ends the insert. The code of an error says whether the insert was refused, or
@@ -175,7 +177,7 @@ func (i *Insert) makeCommitRequest(ctx context.Context, request insertid.Request
 	queueLane := i.admission.lane
 	if i.admission.isBusy && len(i.partitions) >= scatteredPartitionCount && i.admission.bufferedBytes > maxForwardedBytes {
 		queueLane = &i.service.bulkLane // Such a backfill is too slow to be known by its volume.
-	} else if i.admission.bufferedBytes <= 32<<10 && i.spill == nil && i.options.Priority == 0 {
+	} else if i.admission.bufferedBytes <= maxTinyInsertBytes && i.spill == nil && i.options.Priority == 0 {
 		queueLane = &i.service.liveLane
 	}
 	return &commitRequest{

@@ -212,6 +212,33 @@ func TestLargeInsertSpillsAndMerges(t *testing.T) {
 	}
 }
 
+// A divided batch is released when Append returns, so its vectors can have other values by the commit.
+func TestDividedBatchLeavesNoReferenceToItsVectors(t *testing.T) {
+	const batchCount, batchRows = 3, 21_000
+	f := newFixture(t, 1<<20)
+	f.follower.spillBytes = 128 << 10
+	insert, err := f.follower.Begin(t.Context(), testTable, Options{})
+	require.NoError(t, err)
+	var expected []uint64
+	for range batchCount {
+		ids := make([]uint64, batchRows)
+		for row := range ids {
+			ids[row] = uint64(len(expected) + row)
+		}
+		expected = append(expected, ids...)
+		require.NoError(t, insert.Append(&format.Batch{
+			Fields: []column.Field{{Name: "id", Type: column.UInt64}, {Name: "day", Type: column.UInt8}},
+			Block:  &column.Block{RowCount: batchRows, Vectors: []column.Vector{column.NewFixed(ids...), column.NewFixed(make([]uint8, batchRows)...)}},
+		}))
+		clear(ids)
+	}
+	_, err = insert.Commit(t.Context())
+	require.NoError(t, err)
+	if parts := f.readNumbers(1); len(parts) != 1 || !slices.Equal(parts[0], expected) {
+		t.Errorf("%d parts, expected one with the IDs up to %d", len(parts), len(expected))
+	}
+}
+
 func TestForwardFailures(t *testing.T) {
 	refuse := func(func() []shard.Outcome) []shard.Outcome {
 		return []shard.Outcome{{Err: errcode.New(errcode.TableIsReadOnly, "no leader")}}

@@ -197,15 +197,25 @@ func (i *Insert) getChunkRowCount(rowBytes int) int {
 	return max(int(min(maxChunkBytes, i.service.spillBytes))/max(rowBytes, sortBytesPerRow), 1)
 }
 
-// addChunks copies each chunk, because a slice would keep all of batch in memory, and each would have all of a dictionary.
+// addChunks copies each chunk, because a slice would keep all of batch in memory. Once the insert spills, it takes slices, and spills
+// the last of them too.
 func (i *Insert) addChunks(batch *format.Batch, chunkRows int) error {
 	i.dividedBatchCount++
 	defer func() { i.dividedBatchCount--; i.discardInput() }()
 	defer batch.Release()
+	hasSlices := false
 	for start := 0; start < batch.Block.RowCount; start += chunkRows {
 		end := min(start+chunkRows, batch.Block.RowCount)
 		chunk := &format.Batch{Fields: batch.Fields, Block: column.NewBlock(batch.Fields), Missing: slices.Clone(batch.Missing), NullsAreDefaults: batch.NullsAreDefaults}
-		chunk.Block.AppendRange(batch.Block, start, end)
+		hasSlices = i.spill != nil
+		for index, vector := range batch.Block.Vectors {
+			if hasSlices && canSlice(vector) {
+				chunk.Block.Vectors[index] = vector.Slice(start, end)
+			} else {
+				chunk.Block.Vectors[index].AppendRange(vector, start, end)
+			}
+		}
+		chunk.Block.RowCount = end - start
 		for index, missing := range chunk.Missing {
 			if missing != nil {
 				chunk.Missing[index] = missing[start:end]
@@ -218,7 +228,24 @@ func (i *Insert) addChunks(batch *format.Batch, chunkRows int) error {
 			return err
 		}
 	}
-	return nil
+	if !hasSlices || i.admission.bufferedRowCount == 0 {
+		return nil
+	}
+	if err := i.admission.acquireCPU(); err != nil {
+		return err
+	}
+	return cmp.Or(i.spillRuns(false), i.admission.updateMemory())
+}
+
+// canSlice excludes a large dictionary, all of which each slice would have.
+func canSlice(vector column.Vector) bool {
+	switch v := vector.(type) {
+	case *column.Dictionary:
+		return v.Values.SizeBytes() <= 64<<10
+	case *column.Strings, column.FixedWidth:
+		return true
+	}
+	return false
 }
 
 // discardInput stops charging for the input, unless some of it is still in use.

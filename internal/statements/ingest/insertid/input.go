@@ -128,8 +128,7 @@ func (s *Input) HashBlock(fields []column.Field, block *column.Block) {
 		s.hasher, s.description = newStreamHasher(s.newSecureHash()), s.describeSuppliedKinds()
 	}
 	buffer := blockBuffers.Get()
-	*buffer = nativeblock.Append((*buffer)[:0], fields, block, nativeblock.Options{})
-	_, _ = s.hasher.Write(*buffer) // A hasher never fails.
+	*buffer = nativeblock.Stream(*buffer, fields, block, func(piece []byte) { _, _ = s.hasher.Write(piece) }) // A hasher never fails.
 	if cap(*buffer) <= maxKeptBlockBytes {
 		blockBuffers.Put(buffer)
 	}
