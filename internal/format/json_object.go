@@ -53,6 +53,8 @@ func (d *jsonDecoder) decodeObject(text []byte) (rest []byte, err error) {
 }
 
 // These constants give json_object_amd64.s the layout of another package's type.
+//
+//nolint:unused // The linter does not read assembly.
 const (
 	stringsDataOffset    = unsafe.Offsetof(column.Strings{}.Data)
 	stringsOffsetsOffset = unsafe.Offsetof(column.Strings{}.Offsets)

@@ -42,7 +42,7 @@ func FuzzScanMembers(f *testing.F) {
 			builder.rollBackRow()
 			batch := builder.finishBatch()
 			output, encodeErr := Encode("RowBinary", fields, batch.Block)
-			return fmt.Sprint(output, batch.Missing, len(text), err, encodeErr)
+			return fmt.Sprint(string(output), batch.Missing, len(text), err, encodeErr)
 		})
 	})
 }

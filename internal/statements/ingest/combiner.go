@@ -65,7 +65,9 @@ func (r *commitRequest) getRemainingTime() time.Duration {
 	return insertTimeout
 }
 
-func (r *commitRequest) isLarge() bool { return r.sizeBytes > maxForwardedBytes }
+func (r *commitRequest) isLarge() bool {
+	return r.sizeBytes > maxForwardedBytes || len(r.partitions) >= scatteredPartitionCount
+}
 
 // getMaxQueueDelay bounds the wait of the request for an earlier batch.
 func (r *commitRequest) getMaxQueueDelay() time.Duration {
