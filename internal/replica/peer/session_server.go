@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/cores"
 )
 
 // serverSession runs the calls that arrive on one multiplexed connection.
@@ -66,7 +68,9 @@ func (s *serverSession) startCall(connectionContext context.Context, callID uint
 	s.mutex.Lock()
 	s.cancels[callID] = cancel
 	s.mutex.Unlock()
-	s.handlers.Go(func() {
+	s.handlers.Add(1)
+	cores.Go(func() {
+		defer s.handlers.Done()
 		defer s.cancelCall(callID)
 		defer releaseBuffer(body)
 		result := s.server.runHandler(methodName, true, func(h handler) error {
