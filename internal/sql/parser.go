@@ -109,6 +109,10 @@ func (p *parser) peek() token { return p.scanAfter(p.token) }
 
 // isAt reports whether the next tokens are the space-separated keywords or symbols of phrase.
 func (p *parser) isAt(phrase string) bool {
+	const caseBit = 'a' - 'A'
+	if p.token.text == "" || p.token.text[0]|caseBit != phrase[0]|caseBit { // Most calls end here.
+		return false
+	}
 	for current := p.token; ; current = p.scanAfter(current) {
 		word, rest, hasMore := strings.Cut(phrase, " ")
 		if !current.is(word) {

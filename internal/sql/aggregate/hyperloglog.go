@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/bits"
@@ -183,7 +184,12 @@ func (h *hyperLogLogs) MergeStates(ids []uint32, states column.Vector) (err erro
 	}
 	defer h.deduplicator.release()
 	for row, id := range ids {
-		if h.updateGroup(id, func(sketch *hyperLogLog) { err = h.decodeState(sketch, encoded.Get(row)) }); err != nil {
+		if sketch := &h.groups[id]; sketch.registers != nil { // Its size is final.
+			err = h.decodeState(sketch, encoded.Get(row))
+		} else {
+			h.updateGroup(id, func(sketch *hyperLogLog) { err = h.decodeState(sketch, encoded.Get(row)) })
+		}
+		if err != nil {
 			return rejectState(err)
 		}
 	}
@@ -207,7 +213,13 @@ func (h *hyperLogLogs) decodeHashes(sketch *hyperLogLog, data []byte) error {
 	if len(data) == 0 || len(data)%8 != 0 || len(data)/8 > h.getExactLimit() {
 		return fmt.Errorf("%d bytes of hashes, expected 1 to %d hashes of 8 bytes", len(data), h.getExactLimit())
 	}
-	if h.isEmpty(sketch) {
+	if sketch.registers != nil {
+		for ; len(data) >= 8; data = data[8:] {
+			raiseRegister(sketch.registers, h.precision, binary.LittleEndian.Uint64(data))
+		}
+		return nil
+	}
+	if cap(sketch.hashes) == 0 {
 		sketch.hashes = make([]uint64, len(data)/8)
 		copy(column.NewFixed(sketch.hashes...).Bytes(), data)
 		return nil

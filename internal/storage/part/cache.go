@@ -7,8 +7,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"lodestone.example/lodestone.git/internal/foundation/column"
 )
 
 // CacheOptions holds the limits of a Cache. A zero field takes its default.
@@ -141,15 +139,22 @@ func closeDescriptors(unused ...*descriptor) (err error) {
 type cacheKey struct {
 	file   *File
 	offset int64
-	// decodedType is set for a block of a granule, and for the sparse index it is sparseIndexType.
-	decodedType *column.Type
+	kind   entryKind
 }
 
+// entryKind is as wide as an offset, so that a cacheKey has no padding and is hashed as plain memory.
+type entryKind int64
+
+const (
+	sparseIndexEntry entryKind = iota + 1 // A parsed block has kind 0.
+	granuleEntry
+)
+
 func (c *Cache) getList(key cacheKey) *entryList {
-	if key.decodedType == nil || key.decodedType == sparseIndexType {
-		return &c.metadata
+	if key.kind == granuleEntry {
+		return &c.decodedBlocks
 	}
-	return &c.decodedBlocks
+	return &c.metadata
 }
 
 type cacheEntry struct {
@@ -191,6 +196,23 @@ func loadCached[T any](key cacheKey, load func() (T, int, error)) (T, error) {
 		c.elements[key], key.file.entries = entries.PushFront(entry), append(key.file.entries, entry)
 		entries.sizeBytes += entry.sizeBytes
 	}
+	c.enforceMemoryLimit()
+	return value, nil
+}
+
+// growCached adds extraBytes to the size of value, if that is still the cached one of key.
+func growCached(key cacheKey, value any, extraBytes int) {
+	c := key.file.cache
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if element := c.elements[key]; element != nil && element.Value.(*cacheEntry).value == value {
+		element.Value.(*cacheEntry).sizeBytes += int64(extraBytes)
+		c.getList(key).sizeBytes += int64(extraBytes)
+		c.enforceMemoryLimit()
+	}
+}
+
+func (c *Cache) enforceMemoryLimit() {
 	limitBytes := c.options.MaximumMemoryBytes
 	for c.decodedBlocks.sizeBytes > max(min(limitBytes/4, limitBytes-c.metadata.sizeBytes), 0) {
 		c.evictEntry(c.decodedBlocks.Back().Value.(*cacheEntry))
@@ -198,7 +220,6 @@ func loadCached[T any](key cacheKey, load func() (T, int, error)) (T, error) {
 	for c.metadata.sizeBytes > limitBytes {
 		c.evictEntry(c.metadata.Back().Value.(*cacheEntry))
 	}
-	return value, nil
 }
 
 func (c *Cache) evictEntry(entry *cacheEntry) {

@@ -15,19 +15,16 @@ const (
 	// The limits of a granule of BuildForLookups.
 	lookupGranuleRows  = 1024
 	lookupGranuleBytes = 32 << 10
-	// One of admissionInterval lookups in a segment caches its blocks. A granule that is read once then seldom costs an allocation.
+	// One of admissionInterval misses in a segment caches its granule. A granule that is read once then seldom costs an allocation.
 	admissionInterval = 4
 )
-
-// sparseIndexType stands for the result of GetCachedKeys in a cacheKey.
-var sparseIndexType = new(column.Type)
 
 // GetCachedKeys is GetKeys with a result that is shared, and read-only.
 func (s *Segment) GetCachedKeys() ([]column.Vector, error) {
 	if s.inline != nil {
 		return s.GetKeys()
 	}
-	return loadCached(cacheKey{s.file, s.boundaries[0], sparseIndexType}, func() ([]column.Vector, int, error) {
+	return loadCached(cacheKey{s.file, s.boundaries[0], sparseIndexEntry}, func() ([]column.Vector, int, error) {
 		keys, err := s.GetKeys()
 		sizeBytes := 0
 		for index := 0; index < len(keys) && err == nil; index++ {
@@ -37,32 +34,72 @@ func (s *Segment) GetCachedKeys() ([]column.Vector, error) {
 	})
 }
 
-// AdmitLookup counts a lookup in one granule, and reports whether that should add its blocks to the cache.
-func (s *Segment) AdmitLookup() bool { return s.lookupCount.Add(1)%admissionInterval == 0 }
+// CachedGranule is the decoded blocks of one granule. It is safe for concurrent use.
+type CachedGranule struct {
+	mutex  sync.Mutex // Guards blocks.
+	blocks []cachedBlock
+}
 
-// ReadCached is Read with a result that stays valid. It returns nil if the cache lacks the block, unless isAdmitted and the part
-// stores the column in blocks.
-func (r *Reader) ReadCached(segment *Segment, granule int, id schema.ColumnID, isAdmitted bool) (column.Vector, error) {
+type cachedBlock struct {
+	id        schema.ColumnID
+	valueType *column.Type
+	values    column.Vector
+}
+
+func (s *Segment) getGranuleKey(granule int) cacheKey {
+	return cacheKey{s.file, s.locateBlock(0, granule).offset, granuleEntry}
+}
+
+// LookUpGranule counts a lookup in granule, and returns its entry in the cache. That is nil unless it has been admitted.
+func (s *Segment) LookUpGranule(granule int) *CachedGranule {
+	if s.inline != nil {
+		return nil
+	}
+	key := s.getGranuleKey(granule)
+	cached, isCached := findCached(key).(*CachedGranule)
+	if !isCached && s.missCount.Add(1)%admissionInterval == 0 {
+		const granuleBytes = 256
+		cached, _ = loadCached(key, func() (*CachedGranule, int, error) { return &CachedGranule{}, granuleBytes, nil }) // It cannot fail.
+	}
+	return cached
+}
+
+func (g *CachedGranule) findBlock(c *columnReader) column.Vector {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, block := range g.blocks {
+		if block.id == c.ID && (block.valueType == c.Type || block.valueType.Equal(c.Type)) {
+			return block.values
+		}
+	}
+	return nil
+}
+
+// ReadCached is Read with a result that stays valid. cached is the result of LookUpGranule for the same granule. The result is nil
+// unless the part stores the column in its type.
+func (r *Reader) ReadCached(cached *CachedGranule, segment *Segment, granule int, id schema.ColumnID) (column.Vector, error) {
 	c, err := r.getColumn(segment, id)
-	if err != nil || c.storedIndex < 0 || segment.inline != nil {
+	if err != nil || c.storedIndex < 0 {
 		return nil, err
 	}
-	key := cacheKey{segment.file, segment.locateBlock(c.storedIndex, granule).offset, c.Type}
-	if !isAdmitted {
-		vector, _ := findCached(key).(column.Vector)
-		return vector, nil
+	if values := cached.findBlock(c); values != nil {
+		return values, nil
 	}
-	return loadCached(key, func() (column.Vector, int, error) {
-		if err := r.prepareDictionary(c, segment); err != nil {
-			return nil, 0, err
-		}
-		vector := codec.NewVector(c.Type)
-		r.decoder.BeginColumn(c.dictionary)
-		if err := r.appendGranule(vector, c, segment, granule, codec.Selection{End: segment.GetRowCount(granule)}); err != nil {
-			return nil, 0, err
-		}
-		return simplifyDictionary(vector), column.MeasureCapacity(vector), nil
-	})
+	if err := r.prepareDictionary(c, segment); err != nil {
+		return nil, err
+	}
+	decoded := codec.NewVector(c.Type)
+	r.decoder.BeginColumn(c.dictionary)
+	if err := r.appendGranule(decoded, c, segment, granule, codec.Selection{End: segment.GetRowCount(granule)}); err != nil {
+		return nil, err
+	}
+	const blockBytes = 96
+	block := cachedBlock{id, c.Type, simplifyDictionary(decoded)}
+	cached.mutex.Lock()
+	cached.blocks = append(cached.blocks, block) // A concurrent reader can add an equal one.
+	cached.mutex.Unlock()
+	growCached(segment.getGranuleKey(granule), cached, blockBytes+column.MeasureCapacity(decoded))
+	return block.values, nil
 }
 
 // readerBuffers is the memory of a Reader to which none of its results refers.

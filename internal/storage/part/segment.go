@@ -32,7 +32,7 @@ type Segment struct {
 	// inline, if not nil, replaces boundaries and sections.
 	inline *inlineRows
 
-	lookupCount atomic.Uint32 // The calls of AdmitLookup.
+	missCount atomic.Uint32 // Of LookUpGranule.
 }
 
 // readSegment reads the index of one segment of f.

@@ -30,8 +30,7 @@ type granuleReader struct {
 	rows      []uint32 // The current rows within the granule. Valid unless isWhole.
 	isWhole   bool
 	readBytes uint64
-	// usesCache says that blocks come from the cache of lookups if it has them, and isAdmitted that the others are added to it.
-	usesCache, isAdmitted bool
+	cached    *part.CachedGranule // Nil unless the granule is read through the cache of lookups.
 
 	whole   []column.Vector      // For each column, all its rows if they have been decoded.
 	buffers []column.Vector      // For each column, reusable storage for some rows of whole.
@@ -49,19 +48,19 @@ func newGranuleReader(reader *part.Reader, sources []plan.SourceColumn, reservat
 
 func (g *granuleReader) begin(segment *part.Segment, index int) {
 	g.segment, g.index, g.isWhole, g.readBytes, g.block.RowCount = segment, index, true, 0, segment.GetRowCount(index)
-	g.usesCache = false
+	g.cached = nil
 	clear(g.block.Vectors)
 	clear(g.whole)
 }
 
-func (g *granuleReader) enableCache() { g.usesCache, g.isAdmitted = true, g.segment.AdmitLookup() }
+func (g *granuleReader) enableCache() { g.cached = g.segment.LookUpGranule(g.index) }
 
 // readCached returns all rows of a column, or nil.
 func (g *granuleReader) readCached(id schema.ColumnID) (column.Vector, error) {
-	if !g.usesCache {
+	if g.cached == nil {
 		return nil, nil
 	}
-	return g.reader.ReadCached(g.segment, g.index, id, g.isAdmitted)
+	return g.reader.ReadCached(g.cached, g.segment, g.index, id)
 }
 
 // isCacheable is false for a column that can have long strings or arrays. A read decodes only the rows of those that it needs.
@@ -92,7 +91,7 @@ func (g *granuleReader) load(reads []columnRead) (err error) {
 			continue
 		}
 		wasRead := g.whole[index] != nil
-		if !wasRead && g.usesCache && g.isCacheable(g.sources[index].Type) {
+		if !wasRead && g.cached != nil && g.isCacheable(g.sources[index].Type) {
 			if g.whole[index], err = g.readCached(g.sources[index].ID); err != nil {
 				return err
 			}
