@@ -131,10 +131,11 @@ func (b *deleteBenchmark) measureScans(ctx context.Context, threadCount int) err
 	return errors.Join(err, startError, b.waitForDeletes(ctx), timeScan("after is_done"))
 }
 
-func (b *deleteBenchmark) measureLiveInserts(ctx context.Context, seed uint64) error {
+// startLiveInsertTable returns a function that prints the latencies of live inserts during task.
+func (s *systems) startLiveInsertTable(ctx context.Context, seed uint64) (runBeside func(name string, task func() error) error) {
 	table := startTable(16, "Live inserts", "Seconds", "Median ms", "p99 ms", "Slowest ms", "Largest heap of a node, MiB")
 	generator, batchNumber := workload.NewGenerator(seed+1), uint64(0)
-	runBeside := func(name string, task func() error) (err error) {
+	return func(name string, task func() error) (err error) {
 		start, taskError := time.Now(), make(chan error, 1)
 		go func() { taskError <- task() }()
 		var latencies []float64
@@ -143,9 +144,9 @@ func (b *deleteBenchmark) measureLiveInserts(ctx context.Context, seed uint64) e
 			batch := workload.Batch{Number: batchNumber, RowCount: liveInsertRows, StartTime: liveInsertStart, Duration: time.Second}
 			body := nativeblock.Append(nil, workload.EventFields, generator.Generate(batch), nativeblock.Options{})
 			insertStart := time.Now()
-			_, err = b.execute(ctx, int(batchNumber), client.Request{Query: workload.BuildInsert("ads.events", "Native"), Data: body})
+			_, err = s.execute(ctx, int(batchNumber), client.Request{Query: workload.BuildInsert("ads.events", "Native"), Data: body})
 			latencies = append(latencies, time.Since(insertStart).Seconds()*1000)
-			peakBytes = max(peakBytes, b.readLargestHeap())
+			peakBytes = max(peakBytes, s.readLargestHeap())
 			wait.Sleep(ctx, liveInsertInterval-time.Since(insertStart))
 		}
 		err = errors.Join(err, <-taskError)
@@ -153,6 +154,10 @@ func (b *deleteBenchmark) measureLiveInserts(ctx context.Context, seed uint64) e
 		table.printRow("%s|%.1f|%.1f|%.1f|%.1f|%d", name, time.Since(start).Seconds(), computeMedian(latencies), latencies[len(latencies)*99/100], slices.Max(latencies), peakBytes>>20)
 		return err
 	}
+}
+
+func (b *deleteBenchmark) measureLiveInserts(ctx context.Context, seed uint64) error {
+	runBeside := b.startLiveInsertTable(ctx, seed)
 	return errors.Join(runBeside("alone", func() error { wait.Sleep(ctx, 10*time.Second); return nil }), runBeside("with an erasure", func() error {
 		_, _, err := b.eraseUser(ctx, b.takeUser())
 		return err

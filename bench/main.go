@@ -33,7 +33,7 @@ func main() {
 	root.PersistentFlags().IntVar(&flags.basePort, "base-port", 0, "first port of the cluster in a comparison with ClickHouse; default: free ports")
 	root.AddCommand(newQueryCommand(&flags), newIngestCommand(&flags), newStallCommand(&flags), newRooflineCommand(&flags), newNaiveRestoreCommand())
 	root.AddCommand(newRealSizeCommand(&flags))
-	root.AddCommand(newRegistrySizeCommand(&flags), newInsertCostCommand(&flags), newGrowthCommand(&flags), newWideCommand(&flags), newDeleteCommand(&flags))
+	root.AddCommand(newRegistrySizeCommand(&flags), newInsertCostCommand(&flags), newGrowthCommand(&flags), newWideCommand(&flags), newDeleteCommand(&flags), newBackupCommand(&flags))
 	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stopSignals()

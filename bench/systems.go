@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/clients/reference"
+	"lodestone.example/lodestone.git/internal/config"
 )
 
 // systems is one shard of Lodestone, with three replicas and three coordinators, and one ClickHouse.
@@ -30,6 +31,9 @@ func startSystems(ctx context.Context, env environment, nodeCores int) (*systems
 	s := &systems{clickHouse: clickHouse}
 	err = s.startCluster(ctx, localcluster.Options{
 		Binary: env.binary, Directory: filepath.Join(env.directory, "lodestone"), NodeCores: nodeCores, BasePort: env.basePort,
+		Configure: func(c *config.Config) {
+			c.BackupDestinations = []config.BackupDestination{{Name: "local", Directory: backupDirectoryName}}
+		},
 	})
 	if err != nil {
 		return nil, errors.Join(err, clickHouse.Close())

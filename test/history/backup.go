@@ -68,7 +68,7 @@ func (r *runner) checkBackup(ctx context.Context, random *rand.Rand) {
 	}
 }
 
-// startBackupWriters sends batches like template, each once. stop returns the start of those with an unknown outcome.
+// startBackupWriters sends batches like template, each once, and with a token of its own if that has one. stop returns the start of those with an unknown outcome.
 func (r *runner) startBackupWriters(ctx context.Context, random *rand.Rand, template Batch) (stop func() map[uint32]time.Duration) {
 	stopCtx, cancel := context.WithCancel(ctx)
 	var writers sync.WaitGroup
@@ -79,7 +79,11 @@ func (r *runner) startBackupWriters(ctx context.Context, random *rand.Rand, temp
 		writers.Go(func() {
 			for wait.Sleep(stopCtx, drawDuration(w.random, 40*time.Millisecond)) {
 				batch := template
-				batch.SkipsDeduplication = w.random.IntN(4) == 0
+				if batch.Token != "" {
+					batch.Token = createToken(w.random)
+				} else {
+					batch.SkipsDeduplication = w.random.IntN(4) == 0
+				}
 				batch = w.addBatch(batch, []uint32{w.random.Uint32N(3), w.random.Uint32N(3)}, 1+w.random.IntN(300))
 				if operation := w.sendOnce(ctx, batch); operation.Outcome == Unknown {
 					mutex.Lock()

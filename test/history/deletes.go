@@ -60,7 +60,10 @@ func (r *runner) insertDeletableBatch(ctx context.Context, random *rand.Rand) {
 }
 
 func (r *runner) deleteUser(ctx context.Context, random *rand.Rand) error {
-	user := getDeletableUser(random.Uint64())
+	return r.deleteGivenUser(ctx, random, getDeletableUser(random.Uint64()))
+}
+
+func (r *runner) deleteGivenUser(ctx context.Context, random *rand.Rand, user uint64) error {
 	template := chooseItem(random, []string{"DELETE FROM %s WHERE user_id = %d", "ALTER TABLE %s DELETE WHERE user_id IN (SELECT %d)"})
 	_, err := r.sendStatement(ctx, chooseItem(random, r.nodes), Statement{Kind: DeleteUser, Table: r.getDeleteTable(), User: user,
 		Text: fmt.Sprintf(template, r.getDeleteTable(), user)})

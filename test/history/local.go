@@ -52,13 +52,20 @@ func RunLocal(ctx context.Context, clusterOptions localcluster.Options, options 
 		clusterOptions.Binary = options.PreviousBinary
 	}
 	clusterOptions.OnExit = local.recordExit
-	clusterOptions.Configure = func(cluster *config.Config) { cluster.Limits.MemoryMiB = 512 }
+	backupDirectory, err := filepath.Abs(filepath.Join(clusterOptions.Directory, backupDestination))
+	if err = errors.Join(err, os.MkdirAll(backupDirectory, 0o750)); err != nil {
+		return nil, err
+	}
+	clusterOptions.Configure = func(cluster *config.Config) {
+		if cluster.Limits.MemoryMiB = 512; options.PreviousBinary == "" { // That release stops at the key.
+			cluster.BackupDestinations = []config.BackupDestination{{Name: backupDestination, Directory: backupDirectory}}
+		}
+	}
 	shardCount := clusterOptions.Shards
 	grows := shardCount > 1 && clusterOptions.Restore != config.RestoreManual && options.PreviousBinary == ""
 	if grows {
 		clusterOptions.Shards = 1
 	}
-	var err error
 	if local.Cluster, err = localcluster.Start(ctx, clusterOptions); err != nil {
 		return nil, err
 	}

@@ -129,7 +129,7 @@ type Read struct {
 	IsStale               bool       // Marked by the HTTP header or the native warning.
 	IsFinal               bool       // It ran after the faults and the writes had stopped.
 	IsRejected            bool       `json:",omitempty"` // read_rejected_inserts=1. Such a read is in History.RejectedReads.
-	IsBackup              bool       `json:",omitempty"` // The operation is a FREEZE, and the fragments were loaded from its copy.
+	IsBackup              bool       `json:",omitempty"` // The operation began with a FREEZE or a BACKUP, and the fragments were loaded from its copy.
 	Fragments             []Fragment // Ordered by batch and partition.
 }
 
@@ -150,6 +150,8 @@ const (
 	DeleteUser    StatementKind = "delete"
 	ScriptStep    StatementKind = "script step"
 	LoadBackup    StatementKind = "load backup"
+	CreateBackup  StatementKind = "create backup"
+	RestoreBackup StatementKind = "restore backup"
 	Restore       StatementKind = "restore"
 	Definition    StatementKind = "definition"
 	Maintenance   StatementKind = "maintenance"

@@ -34,7 +34,9 @@ type node struct {
 	http            *client.Client
 	nativeOptions   ch.Options
 	idleConnections chan *ch.Client
-	priority        int // The setting of the same name, for inserts.
+	// copy, if not nil, makes queryNumbers read those tables in place of their originals.
+	copy     *restoredCopy
+	priority int // The setting of the same name, for inserts.
 }
 
 func newNode(member topology.Node, credentials client.Options) *node {

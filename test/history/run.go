@@ -61,6 +61,9 @@ type runner struct {
 	kafka       *kafkaSource // Nil unless the cluster is local, and hasStreams.
 	scriptCount int          // Only runDefinitionScript uses it.
 	backupCount int          // Only checkBackup uses it.
+	// Only checkRestoredCopy uses these. lastBackups has the location of the last backup of each table.
+	copyCount   int
+	lastBackups map[string]string
 	// dataLossMutex is locked during a disaster. A client step that depends on saved rows needs a read lock.
 	dataLossMutex sync.RWMutex
 	// definitionMutex is locked while --abandon-ddl would give up new DDL. DDL on the permanent tables needs a read lock.
@@ -76,7 +79,7 @@ type runner struct {
 func newRunner(options Options) *runner {
 	options.RecoveryTimeout = cmp.Or(options.RecoveryTimeout, 2*time.Minute)
 	options.RoundDuration = cmp.Or(options.RoundDuration, 30*time.Second)
-	r := &runner{options: options, faultRandom: rand.New(rand.NewPCG(options.Seed, 0))}
+	r := &runner{options: options, lastBackups: map[string]string{}, faultRandom: rand.New(rand.NewPCG(options.Seed, 0))}
 	r.history.StartTime = time.Now()
 	r.database = fmt.Sprintf("history_%d", r.history.StartTime.UnixMilli())
 	return r

@@ -176,7 +176,9 @@ func (r *runner) insertRecords(ctx context.Context, target *node, batch StreamAn
 func (r *runner) queryNumbers(ctx context.Context, target *node, operation *Operation, query string) (numbers []uint64) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	*operation = r.beginOperation(target.Name, false)
+	if *operation = r.beginOperation(target.Name, false); target.copy != nil {
+		query, operation.Start = strings.ReplaceAll(query, r.database, target.copy.database), target.copy.backupStart
+	}
 	result, err := target.http.Execute(ctx, client.Request{Query: query + " SETTINGS select_sequential_consistency = 1", Format: "RowBinary"})
 	r.finishOperation(ctx, operation, err, func(error) bool { return true })
 	for data := result.Body; err == nil && len(data) >= 8; data = data[8:] {

@@ -101,6 +101,9 @@ func (r *runner) runClients(ctx context.Context) {
 			startClients(1, 1, 4*time.Second, skipWhileLocked(&r.dataLossMutex, step))
 		}
 	}
+	if r.hasStreams() && r.local != nil {
+		startClients(1, 1, 2*time.Second, skipWhileLocked(&r.dataLossMutex, r.checkRestoredCopy))
+	}
 	if r.hasStreams() {
 		for index := range uint64(streamCount * producersPerStream) {
 			p := &producer{stream: index % streamCount}

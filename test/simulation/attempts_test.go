@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/insertion"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -15,6 +16,8 @@ import (
 type builtPart struct {
 	records []insertRecord
 	blocks  []int // Indexes of the blocks that have rows in it.
+	// blockID, if not zero, is that of the only block, in place of those of the records.
+	blockID schema.BlockID
 }
 
 // insertRun performs the I/O of an insertion.Insertion, as shard.Client does.
@@ -131,7 +134,7 @@ func (g *group) stage(a *attempt, finish func(isStaged bool)) {
 		}
 		n.postStep(stagingStep, p, g.getLatency(), func() {
 			for _, part := range parts {
-				n.addStagedFile(a.reservation.Ticket, part.records)
+				n.addStagedBlock(a.reservation.Ticket, part.records, cmp.Or(part.blockID, part.records[0].block.ID))
 			}
 			if len(parts) < len(a.parts) {
 				return
@@ -148,9 +151,13 @@ func (g *group) stage(a *attempt, finish func(isStaged bool)) {
 }
 
 func (n *node) addStagedFile(ticket manifest.Ticket, records []insertRecord) {
+	n.addStagedBlock(ticket, records, records[0].block.ID)
+}
+
+func (n *node) addStagedBlock(ticket manifest.Ticket, records []insertRecord, blockID schema.BlockID) {
 	part := describePart(records)
 	staged := inventory.StagedFile{
-		Ticket: ticket, Partition: part.Partition, RowCount: part.RowCount, AttemptIDSum: part.AttemptIDSum, BlockID: records[0].block.ID,
+		Ticket: ticket, Partition: part.Partition, RowCount: part.RowCount, AttemptIDSum: part.AttemptIDSum, BlockID: blockID,
 	}
 	n.oracle.contents[part.AttemptIDSum] = records
 	n.disk.createFile(staged.FileName(), records)

@@ -365,6 +365,7 @@ func (o *oracle) checkRead(n *node) {
 		return
 	}
 	o.recordCoverage("read")
+	o.checkBackup(n)
 	o.checkDeletedRows(n, files, contents)
 	// Attempt IDs are random, so equal sums mean equal sets.
 	var servedCount int

@@ -18,7 +18,7 @@ var streamProfiles = append([]profile{
 var requiredStreamOccurrences = []string{
 	"overlap", "duplicate batch", "batch without rows", "misplaced batch", "released batch", "paused batch", "undecided batch", "moved stream",
 	"replayed batch", "rebuilt offsets", "superseded salvage", "overlap salvage", "fork", "void", "drop", "expired row", "forced generation",
-	"completed batch", "resent batch",
+	"completed batch", "resent batch", "backup of offsets",
 }
 
 func newStreamSchedule(seed uint64) *world {

@@ -10,6 +10,7 @@ import json
 import os
 import sys
 import time
+from xml.sax.saxutils import escape
 
 # The pool sizes are the defaults of the ClickHouse server. Those of chdb are 1 or 2 threads.
 CONFIG = """<clickhouse>
@@ -18,6 +19,7 @@ CONFIG = """<clickhouse>
 <background_pool_size>16</background_pool_size>
 <background_common_pool_size>8</background_common_pool_size>
 <background_schedule_pool_size>64</background_schedule_pool_size>
+<backups><allowed_path>{backup_directory}</allowed_path></backups>
 </clickhouse>"""
 
 
@@ -62,7 +64,7 @@ def main(library_path: str, data_directory: str) -> None:
 
     config_path = os.path.join(data_directory, "config.xml")
     with open(config_path, "w", encoding="utf-8") as config_file:
-        config_file.write(CONFIG)
+        config_file.write(CONFIG.format(backup_directory=escape(os.path.abspath(os.path.join(data_directory, "backups")))))
     library = load_library(library_path)
     arguments = [b"clickhouse", f"--path={data_directory}".encode(), f"--config-file={config_path}".encode()]
     connection = library.chdb_connect(len(arguments), (ctypes.c_char_p * len(arguments))(*arguments))
