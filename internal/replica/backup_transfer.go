@@ -20,15 +20,13 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/merge"
 	"lodestone.example/lodestone.git/internal/storage/part"
+	"lodestone.example/lodestone.git/internal/storage/writecache"
 )
 
 // This file has a replica's side of BACKUP and RESTORE. Package statements/backup drives them.
 
-const (
-	exportBufferBytes = 1 << 20
-	// importTimeout lets an insert wait for merges, which one without a deadline does not.
-	importTimeout = 24 * time.Hour
-)
+// importTimeout lets an insert wait for merges, which one without a deadline does not.
+const importTimeout = 24 * time.Hour
 
 // Export is the attached parts and the consumed offsets of a shard at one position.
 type Export struct {
@@ -62,26 +60,57 @@ func (e *Export) HasDeletedRows(ctx context.Context, file *part.File) (bool, err
 	return filter != nil, err
 }
 
-// WriteFile verifies file, and writes it to output without its deleted rows. reportProgress is called for each piece of work.
+// WriteFile writes file to output without its deleted rows, and fails if it is corrupt. reportProgress is called while a rewrite writes nothing.
 func (e *Export) WriteFile(ctx context.Context, file *part.File, output io.Writer, reportProgress func()) (summary part.Summary, err error) {
 	err = e.g.tasks.run(ctx, func(ctx context.Context) error {
-		if err := e.g.verifyFile(ctx, file, func(int) error { reportProgress(); return nil }); errors.Is(err, part.ErrCorrupt) {
-			return errcode.New(errcode.AllReplicasAreStale, "the replica fetches a part again: %w", err)
-		} else if err != nil {
-			return err
-		}
 		hasDeletedRows, err := e.HasDeletedRows(ctx, file)
-		if err != nil {
-			return err
-		}
-		if hasDeletedRows {
+		if err == nil && hasDeletedRows {
 			summary, err = e.g.copyRows(ctx, output, file, merge.Options{Table: e.Table, Deletes: e.Deletes}, reportProgress)
-		} else if summary, err = file.Summary(); err == nil {
-			_, err = io.CopyBuffer(output, io.NewSectionReader(file, 0, int64(summary.SizeBytes)), make([]byte, min(summary.SizeBytes, exportBufferBytes)))
+		} else if err == nil {
+			summary, err = copyVerified(ctx, output, file)
 		}
 		return err
 	})
+	if errors.Is(err, part.ErrCorrupt) {
+		e.g.reportCorrupt(file, err)
+		err = errcode.New(errcode.AllReplicasAreStale, "the replica fetches a part again: %w", err)
+	}
 	return summary, err
+}
+
+// copyVerified writes the bytes that it verifies, so it reads file once, and later damage to that cannot reach output.
+func copyVerified(ctx context.Context, output io.Writer, file *part.File) (part.Summary, error) {
+	summary, err := file.Summary()
+	if err != nil {
+		return summary, err
+	}
+	reader, sizeBytes := &copyingReader{ctx: ctx, file: file, output: output}, int64(summary.SizeBytes)
+	if _, err = part.Verify(reader, sizeBytes); cmp.Or(reader.writeError, err) != nil {
+		return summary, cmp.Or(reader.writeError, err)
+	}
+	_, err = io.Copy(output, io.NewSectionReader(file, reader.writtenBytes, sizeBytes-reader.writtenBytes)) // The footer.
+	return summary, err
+}
+
+// copyingReader writes each read that continues the previous ones to output.
+type copyingReader struct {
+	ctx          context.Context
+	file         io.ReaderAt
+	output       io.Writer
+	writtenBytes int64
+	writeError   error
+}
+
+func (r *copyingReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := r.file.ReadAt(buffer, offset)
+	if end := offset + int64(count); offset <= r.writtenBytes && r.writtenBytes < end && r.writeError == nil {
+		_, r.writeError = r.output.Write(buffer[r.writtenBytes-offset : count])
+		r.writtenBytes = end
+	}
+	if r.writeError = cmp.Or(r.writeError, r.ctx.Err()); r.writeError != nil {
+		return 0, r.writeError
+	}
+	return count, err
 }
 
 // copyRows merges file by itself. It shares the memory of the rewrites of deletes, and holds no core while output blocks.
@@ -124,7 +153,7 @@ type ImportRequest struct {
 	Table      *schema.Table
 	SourceUUID string
 	Block      manifest.Block
-	// Expected has the PartitionID, RowCount, AttemptIDSum and Checksum of the file that Download writes.
+	// Expected has the PartitionID, RowCount, AttemptIDSum, SizeBytes and Checksum of the file that Download writes.
 	Expected       part.Summary
 	Download       func(context.Context, io.Writer) error
 	Deletes        *part.Deletes
@@ -151,7 +180,7 @@ func (h *Host) ImportPart(ctx context.Context, request ImportRequest) error {
 			Build: func(ctx context.Context, _ []shard.Selection) (_ []shard.Part, _ func(), err error) {
 				if built == nil {
 					var output vfs.File
-					if output, remove, err = g.createTemporaryFile(); err == nil {
+					if output, remove, err = g.createTemporaryFile(request.Expected.SizeBytes); err == nil {
 						built, err = g.buildImportedPart(ctx, request, output)
 					}
 				}
@@ -165,25 +194,30 @@ func (h *Host) ImportPart(ctx context.Context, request ImportRequest) error {
 	})
 }
 
-// temporaryFile is a file that stays within the disk space of inserts.
+// temporaryFile has a reservation of the disk space of inserts.
 type temporaryFile struct {
 	vfs.File
 	path string
 }
 
-func (g *group) createTemporaryFile() (_ temporaryFile, remove func(), _ error) {
-	path := g.files.CreateTemporaryPath()
-	file, err := g.files.FS.Create(path, vfs.WriteCategoryUnspecified)
+func (g *group) createTemporaryFile(sizeBytes uint64) (_ temporaryFile, remove func(), _ error) {
+	reservation, err := g.host.budget.Reserve(sizeBytes, true)
 	if err != nil {
 		return temporaryFile{}, func() {}, err
 	}
-	return temporaryFile{g.host.budget.WrapInsertFile(file), path}, func() {
+	path := g.files.CreateTemporaryPath()
+	file, err := g.files.CreateFile(path, sizeBytes, writecache.Uncached, reservation)
+	if err != nil {
+		return temporaryFile{}, reservation.Release, err
+	}
+	return temporaryFile{file, path}, func() {
+		reservation.Release()
 		g.files.LogFailure("remove a file of a restore", errors.Join(file.Close(), g.files.FS.Remove(path)))
 	}, nil
 }
 
 func (g *group) buildImportedPart(ctx context.Context, request ImportRequest, output vfs.File) (*shard.Part, error) {
-	download, remove, err := g.createTemporaryFile()
+	download, remove, err := g.createTemporaryFile(request.Expected.SizeBytes)
 	defer remove()
 	if err == nil {
 		err = request.Download(ctx, download)

@@ -22,6 +22,7 @@ func TestStatementsOnThreeShards(t *testing.T) {
 	f.runSubtest("deletes", testDeletedRowsNeverReturn)
 	f.runSubtest("records", func(f *fixture) { testDeletesThatCannotBeApplied(f, otherDirectory) })
 	f.runSubtest("views", testDatabaseWithViews)
+	f.runSubtest("columns", testChangedColumnsAndPartitions)
 	f.runSubtest("partitions", testPartitions)
 	f.runSubtest("damage", testDamagedObjects)
 	f.runSubtest("refusals", testRefusals)
@@ -205,6 +206,20 @@ func testDatabaseWithViews(f *fixture) {
 	}
 }
 
+func testChangedColumnsAndPartitions(f *fixture) {
+	const columns = "(day UInt8, id UInt64, user String, cost Int16 DEFAULT id) ENGINE = ReplicatedMergeTree PARTITION BY day ORDER BY id"
+	f.runStatements("CREATE TABLE columns.t "+columns, "CREATE TABLE columns.stage "+columns, "INSERT INTO columns.stage VALUES (1, 500, 'corrected', 7)")
+	f.insertBatches("columns.t (day, id, user)", 0, 4)
+	f.runStatements("ALTER TABLE columns.t REPLACE PARTITION 1 FROM columns.stage", "ALTER TABLE columns.t MODIFY COLUMN cost Int32", "BACKUP TABLE columns.t TO File('columns')",
+		"ALTER TABLE columns.t MODIFY COLUMN cost Int64", "ALTER TABLE columns.t RENAME COLUMN cost TO price",
+		"DELETE FROM columns.t WHERE cityHash64(price) % 2 = 0 AND price BETWEEN 20 AND 5000000000", // The hash depends on the type.
+		"RESTORE TABLE columns.t AS columns.copy FROM File('columns')", "RESTORE TABLE columns.t AS columns.one PARTITION 1 FROM File('columns')")
+	f.requireDigest("columns.copy", f.readDigest("columns.t"))
+	f.requireResult("SELECT user, cost, toTypeName(cost) FROM columns.one", "corrected\t7\tInt32")
+	f.runStatements("ALTER TABLE columns.copy DROP PARTITION 1")
+	f.requireResult("SELECT countIf(day = 1), countIf(cost != id) FROM columns.copy", "0\t0")
+}
+
 func testPartitions(f *fixture) {
 	f.runStatements("CREATE TABLE partitions.t " + eventColumns)
 	f.insertBatches("partitions.t", 0, 4)
@@ -223,6 +238,16 @@ func testDamagedObjects(f *fixture) {
 	const restore = "RESTORE TABLE damage.t AS damage.copy FROM File('damage')"
 	f.runStatements("CREATE TABLE damage.t " + eventColumns)
 	f.insertBatches("damage.t", 0, 3)
+	// The backup takes a corrupt part from another replica.
+	f.runStatements("SYSTEM STOP MERGES damage.t", "SYSTEM SYNC REPLICA ON CLUSTER '{cluster}' damage.t")
+	for _, name := range []string{"s1r1", "s2r2", "s3r3"} {
+		for path := range strings.FieldsSeq(f.FindNode(name).Query(f.t, "SELECT path FROM system.parts WHERE database = 'damage' LIMIT 1")) {
+			content, err := os.ReadFile(path)
+			require.NoError(f.t, err)
+			content[20] ^= 1
+			require.NoError(f.t, os.WriteFile(path, content, 0o600))
+		}
+	}
 	f.runStatements("BACKUP TABLE damage.t TO File('damage')")
 	parts := f.listFiles("damage", "*.part")
 	otherPart, err := os.ReadFile(parts[1])

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
@@ -70,11 +72,35 @@ func runNativeQuery(t *testing.T, node *clustertest.Node, query string) string {
 	return strings.Join(lines, "\n")
 }
 
+// checkRestoredDatabase replaces a database by its backup, and requires equal definitions and rows.
+func checkRestoredDatabase(t *testing.T, node *clustertest.Node, database string) {
+	describe := func() (lines []string) {
+		for name := range strings.Lines(runQuery(t, node, "SELECT name FROM system.tables WHERE database = '"+database+"' AND name NOT LIKE '.inner%' AND engine != 'Null' ORDER BY name")) {
+			table := database + "." + strings.TrimSpace(name)
+			lines = append(lines, runQuery(t, node, "SHOW CREATE TABLE "+table))
+			lines = append(lines, slices.Sorted(strings.SplitSeq(runQuery(t, node, "SELECT * FROM "+table), "\n"))...)
+		}
+		return lines
+	}
+	expected := describe()
+	for _, template := range []string{"BACKUP DATABASE %s TO File('%[1]s')", "DROP DATABASE %s", "RESTORE DATABASE %s FROM File('%[1]s')"} {
+		runQuery(t, node, fmt.Sprintf(template, database))
+	}
+	if actual := describe(); !slices.Equal(actual, expected) {
+		t.Errorf("the restored database %s has %q, expected %q", database, actual, expected)
+	}
+}
+
 // TestWorkflow sends each statement to another node of three shards.
 func TestWorkflow(t *testing.T) {
-	cluster := clustertest.Start(t, localcluster.Options{Shards: 3})
+	cluster := clustertest.Start(t, localcluster.Options{Shards: 3, Configure: func(c *config.Config) {
+		c.BackupDestinations = []config.BackupDestination{{Name: "local", Directory: t.TempDir()}}
+	}})
 	for protocol, run := range map[string]func(*testing.T, *clustertest.Node, string) string{"HTTP": runQuery, "native": runNativeQuery} {
 		for index, step := range readWorkflow(t) {
+			if database, isDrop := strings.CutPrefix(step.statement, "DROP DATABASE "); isDrop && protocol == "HTTP" && !strings.HasPrefix(database, "IF") {
+				checkRestoredDatabase(t, cluster.Nodes[0], strings.TrimSuffix(database, ";"))
+			}
 			if actual, expected := run(t, cluster.Nodes[index%len(cluster.Nodes)], step.statement), strings.Join(step.expectedLines, "\n"); actual != expected {
 				t.Errorf("%s: %s\n  returned %q\n  expected %q", protocol, step.statement, actual, expected)
 			}

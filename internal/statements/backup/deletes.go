@@ -103,10 +103,7 @@ func (s *Service) writeDeleteRecord(ctx context.Context, store *objectstore.Stor
 	if _, err := store.GetSize(ctx, key); !errors.Is(err, objectstore.ErrNotFound) {
 		return err
 	}
-	for _, id := range d.ColumnIDs {
-		c := table.FindColumnByID(id)
-		record.Columns = append(record.Columns, schema.Column{ID: id, Name: c.Name, Type: c.Type})
-	}
+	record.Columns = deletes.ListColumnsAt(table, d.Version, d.ColumnIDs)
 	if record.Condition, err = s.Host.FetchCondition(ctx, table.UUID, d.ConditionID); err == nil {
 		err = writeObject(ctx, store, key, record)
 	}
@@ -172,8 +169,8 @@ func (r *statementRun) listAppliedDeletes(ctx context.Context, backupID string, 
 // to different columns.
 func (d *deleteRecord) checkColumns(table *schema.Table) error {
 	for _, read := range d.Columns {
-		if c := table.FindColumnByID(read.ID); c == nil || !c.Type.Equal(read.Type) || d.TableUUID != table.UUID && c.Name != read.Name {
-			return fmt.Errorf("the DELETE of %s reads the column %q of type %s, which was added or changed after the backup", d.Time.Format(time.DateTime), read.Name, read.Type)
+		if c := table.FindColumnByID(read.ID); c == nil || !c.Type.Equal(read.Type) && !column.CanWiden(c.Type, read.Type) || d.TableUUID != table.UUID && c.Name != read.Name {
+			return fmt.Errorf("the DELETE of %s reads the column %q of type %s, which the backup lacks", d.Time.Format(time.DateTime), read.Name, read.Type)
 		}
 	}
 	return nil
@@ -188,8 +185,7 @@ func compileDeletes(ctx context.Context, store *objectstore.Store, table *schema
 			return nil, err
 		}
 		partitionIDs[index], compiled[index].EndVersion = record.PartitionID, math.MaxUint64
-		columnIDs := column.MapSlice(record.Columns, func(c schema.Column) schema.ColumnID { return c.ID })
-		if compiled[index].Condition, err = deletes.CompileCondition(table, columnIDs, record.Condition); err != nil {
+		if compiled[index].Condition, err = deletes.CompileWithTypes(table, record.Columns, record.Condition); err != nil {
 			return nil, err
 		}
 	}

@@ -55,7 +55,7 @@ func (s *Service) loadShard(ctx context.Context, t *transfer) error {
 func (s *Service) loadPart(ctx context.Context, t *transfer, stored storedPart, request replica.ImportRequest) error {
 	key := stored.getKey(t.backup)
 	request.SourceUUID, request.ReportProgress = t.SourceUUID, t.reportStep
-	request.Expected = part.Summary{PartitionID: stored.PartitionID, RowCount: stored.RowCount, AttemptIDSum: stored.AttemptIDSum, Checksum: stored.Checksum}
+	request.Expected = part.Summary{PartitionID: stored.PartitionID, RowCount: stored.RowCount, AttemptIDSum: stored.AttemptIDSum, SizeBytes: stored.SizeBytes, Checksum: stored.Checksum}
 	request.Download = func(ctx context.Context, output io.Writer) error {
 		defer t.TransferredFileCount.Add(1)
 		return t.backup.store.Read(ctx, key, progressWriter{output, t})

@@ -83,6 +83,8 @@ type partIdentity struct {
 	RowCount        uint64 `json:"row_count"`
 	DeletedRowCount uint64 `json:"deleted_row_count,omitempty"`
 	AttemptIDSum    uint64 `json:"attempt_id_sum"`
+	// LocalDeleteVersion tells the rows that an abandoned delete has removed from equally many others.
+	LocalDeleteVersion uint64 `json:"local_delete_version,omitempty"`
 }
 
 // getKey takes the backup whose list has p.

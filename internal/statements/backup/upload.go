@@ -109,7 +109,7 @@ func (t *transfer) storePart(ctx context.Context, export *replica.Export, file *
 	describe := func(summary part.Summary) storedPart {
 		return storedPart{Name: t.Directory + "/" + name.PartName() + ".part", SizeBytes: summary.SizeBytes, Checksum: summary.Checksum, partIdentity: partIdentity{
 			PartitionID: name.Partition, MinBlock: name.Min, MaxBlock: name.Max, Epoch: uint64(name.Epoch),
-			RowCount: name.RowCount, AttemptIDSum: name.AttemptIDSum, DeletedRowCount: summary.DeletedRowCount,
+			RowCount: name.RowCount, AttemptIDSum: name.AttemptIDSum, DeletedRowCount: summary.DeletedRowCount, LocalDeleteVersion: summary.LocalDeleteVersion,
 		}}
 	}
 	summary, summaryError := file.Summary() // WriteFile reports a damaged file.

@@ -93,16 +93,24 @@ func Compile(table *schema.Table, d schema.Delete, content []byte) (part.RowCond
 	if d.Expiry != nil {
 		return compileExpiry(table, d)
 	}
-	return compileAtVersion(table, d.Version, d.ColumnIDs, content)
+	return CompileWithTypes(table, ListColumnsAt(table, d.Version, d.ColumnIDs), content)
 }
 
 // CompileCondition is Compile for a DELETE. table must have columnIDs.
 func CompileCondition(table *schema.Table, columnIDs []schema.ColumnID, content []byte) (*Condition, error) {
-	return compileAtVersion(table, table.Version, columnIDs, content)
+	return CompileWithTypes(table, ListColumnsAt(table, table.Version, columnIDs), content)
 }
 
-// compileAtVersion uses the column types of a table version, because a hash or an overflow depends on them.
-func compileAtVersion(table *schema.Table, version uint64, columnIDs []schema.ColumnID, content []byte) (*Condition, error) {
+// ListColumnsAt returns the ID and the name of each of columnIDs, with its type at a version of table.
+func ListColumnsAt(table *schema.Table, version uint64, columnIDs []schema.ColumnID) []schema.Column {
+	return column.MapSlice(columnIDs, func(id schema.ColumnID) schema.Column {
+		return schema.Column{ID: id, Name: table.FindColumnByID(id).Name, Type: table.FindColumnByID(id).GetTypeAt(version)}
+	})
+}
+
+// CompileWithTypes takes the columns as the statement had them, because a hash or an overflow depends on their types. Those of table can
+// be wider, or narrower if it is from a backup.
+func CompileWithTypes(table *schema.Table, columns []schema.Column, content []byte) (*Condition, error) {
 	var stored storedCondition
 	if err := manifest.DecodeValue(content, &stored); err != nil {
 		return nil, err
@@ -122,10 +130,9 @@ func compileAtVersion(table *schema.Table, version uint64, columnIDs []schema.Co
 			options.Constants[values.Name] = expr.Constant{Type: fields[0].Type, Value: block.Vectors[0]}
 		}
 	}
-	c, fields := &Condition{columnIDs: columnIDs}, make([]column.Field, len(columnIDs))
-	for index, id := range columnIDs {
-		source := table.FindColumnByID(id)
-		c.types, c.tableTypes = append(c.types, source.GetTypeAt(version)), append(c.tableTypes, source.Type)
+	c, fields := &Condition{}, make([]column.Field, len(columns))
+	for index, read := range columns {
+		c.columnIDs, c.types, c.tableTypes = append(c.columnIDs, read.ID), append(c.types, read.Type), append(c.tableTypes, table.FindColumnByID(read.ID).Type)
 		fields[index] = column.Field{Name: stored.ColumnNames[index], Type: c.types[index]}
 	}
 	expression, err := sql.ParseFormattedExpression(stored.Expression)
@@ -167,8 +174,12 @@ func selectRanges(filter *expr.Program, ranges []part.Ranges, count int) []bool 
 func (c *Condition) SelectRows(rows *column.Block) ([]uint32, error) {
 	rows = &column.Block{RowCount: rows.RowCount, Vectors: slices.Clone(rows.Vectors)}
 	for index, t := range c.types {
-		if t != c.tableTypes[index] { // A value that needs the later type is of an insert to which the delete does not apply.
-			rows.Vectors[index], _ = cast.Narrow(rows.Vectors[index], c.tableTypes[index], t)
+		switch tableType := c.tableTypes[index]; {
+		case t.Equal(tableType):
+		case column.CanWiden(t, tableType): // A value that needs the later type is of an insert to which the delete does not apply.
+			rows.Vectors[index], _ = cast.Narrow(rows.Vectors[index], tableType, t)
+		default:
+			rows.Vectors[index], _ = column.Widen(rows.Vectors[index], tableType, t)
 		}
 	}
 	evaluator := c.evaluators.Get().(*expr.Evaluator)

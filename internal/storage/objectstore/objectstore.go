@@ -34,6 +34,7 @@ const (
 	// uploadPartBytes lets the largest part file stay within the 10,000 pieces of an S3 upload.
 	uploadPartBytes   = 8 << 20
 	uploadConcurrency = 2
+	syncBytes         = 16 << 20
 	responseTimeout   = time.Minute
 	directoryMode     = 0o750
 )
@@ -146,7 +147,9 @@ func (s *Store) Write(ctx context.Context, key string, isExclusive bool, write f
 		if err != nil {
 			return err
 		}
-		if err = write(writer); err == nil && file != nil {
+		if file == nil {
+			err = write(writer)
+		} else if err = write(&syncingWriter{output: writer, file: file}); err == nil {
 			err = file.Sync()
 		}
 		if err != nil {
@@ -161,6 +164,21 @@ func (s *Store) Write(ctx context.Context, key string, isExclusive bool, write f
 		}
 		return err
 	})
+}
+
+// syncingWriter syncs file, to which output writes, after each syncBytes, so that no sync stalls the inserts on the same disk.
+type syncingWriter struct {
+	output        io.Writer
+	file          *os.File
+	unsyncedBytes int
+}
+
+func (w *syncingWriter) Write(data []byte) (int, error) {
+	count, err := w.output.Write(data)
+	if w.unsyncedBytes += count; err == nil && w.unsyncedBytes >= syncBytes {
+		w.unsyncedBytes, err = 0, w.file.Sync()
+	}
+	return count, err
 }
 
 // Read copies an object to output.
