@@ -18,6 +18,11 @@ const (
 	// sharedBatchInterval is the least time from a batch of several appends to the next batch. Larger batches
 	// also share the pushes and journal syncs that follow. A group that appends alone never waits for it.
 	sharedBatchInterval = 12 * time.Millisecond
+	// For alignmentDuration after a batch of minAlignedRequests, batches start at multiples of alignedInterval on the wall clock. Those of
+	// all nodes then share etcd's rounds, and the journal syncs of each replica. Clocks that differ only lose that saving.
+	minAlignedRequests = 3
+	alignedInterval    = 20 * time.Millisecond
+	alignmentDuration  = 200 * time.Millisecond
 )
 
 // batch is the appends of several groups that share one call. Most of etcd's CPU time is spent per call:
@@ -30,6 +35,8 @@ type batch struct {
 	results  []registry.Result
 	err      error
 	sentAt   time.Time
+	// alignedUntil is set with sentAt.
+	alignedUntil time.Time
 }
 
 // isBatchable excludes reads, because etcd writes every nested transaction to its own log. It includes a leader's other
@@ -77,15 +84,31 @@ func (s *Store) sendBatch(ctx context.Context, b, previous *batch) {
 	if previous != nil {
 		select {
 		case <-previous.done:
-			if len(previous.requests) > 1 {
-				time.Sleep(sharedBatchInterval - time.Since(previous.sentAt))
-			}
+			b.alignedUntil = previous.alignedUntil
+			time.Sleep(previous.getNextDelay(time.Now()))
 		case <-time.After(maxBatchDelay):
 		}
 	}
 	s.mutex.Lock()
 	b.isClosed = true
 	s.mutex.Unlock()
-	b.sentAt = time.Now()
+	b.recordStart(time.Now())
 	b.results, b.err = s.send(ctx, b.requests, b.attempt)
+}
+
+func (b *batch) recordStart(now time.Time) {
+	if b.sentAt = now; len(b.requests) >= minAlignedRequests {
+		b.alignedUntil = now.Add(alignmentDuration)
+	}
+}
+
+// getNextDelay returns how long the batch after b waits for more requests. b is done.
+func (b *batch) getNextDelay(now time.Time) time.Duration {
+	switch {
+	case now.Before(b.alignedUntil):
+		return now.Truncate(alignedInterval).Add(alignedInterval).Sub(now)
+	case len(b.requests) > 1:
+		return max(sharedBatchInterval-now.Sub(b.sentAt), 0)
+	}
+	return 0
 }
