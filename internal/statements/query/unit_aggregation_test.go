@@ -35,7 +35,7 @@ func TestRepeatedAggregationReadsOnlyChangedUnits(t *testing.T) {
 	node := startUnitCluster(t)
 	run := func(from, to int) uint64 {
 		return node.runWithAndWithoutCache(fmt.Sprintf("SELECT intDiv(time, 50000) AS period, count(), sum(time), uniqExact(key), uniqHLL12(time), max(kind) FROM timed "+
-			"WHERE time >= %d AND time <= %d AND kind != '1' GROUP BY period ORDER BY period", from, to))
+			"WHERE time >= %d AND time <= '%d' AND kind != '1' GROUP BY period ORDER BY period", from, to))
 	}
 	run(1000, 500_000)
 	run(2000, 500_001)

@@ -51,8 +51,10 @@ func (s *scanner) compileConditions() error {
 	slices.SortStableFunc(s.conditions, func(a, b condition) int { return compareTrueFirst(a.isSimple, b.isSimple) })
 	// Tables are usually partitioned by time, and a partition that one condition excludes needs no statistics
 	// of the columns of the others.
-	for index := range s.conditions {
-		s.pruneOrder = append(s.pruneOrder, index)
+	for index, c := range s.conditions {
+		if s.pruneOrder = append(s.pruneOrder, index); c.isSimple && len(c.inputs) == 1 && !s.fields[c.inputs[0]].Type.Kind.IsString() {
+			s.fileConditions |= 1 << index
+		}
 	}
 	slices.SortStableFunc(s.pruneOrder, func(a, b int) int { return compareTrueFirst(s.conditions[a].usesTime, s.conditions[b].usesTime) })
 	s.keyIntervals = s.listKeyIntervals()

@@ -79,16 +79,6 @@ func (s *scanner) evaluateBound(e sql.Expression, t *column.Type) (value column.
 	return cast.GetInteger(constant, 0), true
 }
 
-// areIntervals reports whether each of conditions has an interval.
-func (s *scanner) areIntervals(conditions conditionSet) bool {
-	for index := range s.conditions {
-		if conditions&(1<<index) != 0 && s.conditions[index].interval == nil {
-			return false
-		}
-	}
-	return true
-}
-
 // decideInterval returns the verdict of a condition with an interval for one of ranges.
 func decideInterval(interval *cast.Limits, ranges *part.Ranges, index int) expr.Verdict {
 	if ranges.Flags[index] != part.HasValue|part.HasBounds {

@@ -76,7 +76,7 @@ func (w *worker) pruneByPartitionKey(partition *part.Partition, undecided condit
 	}, 1, selectAll(1, undecided))
 }
 
-// selectFiles returns the files of partition that its ranges, and for conditions with an interval their own, do not exclude.
+// selectFiles returns the files of partition that its ranges, and for fileConditions their own, do not exclude.
 func (w *worker) selectFiles(partition *part.Partition, undecided conditionSet) ([]selectedRange, error) {
 	getRanges := func(id schema.ColumnID, t *column.Type) (part.Ranges, error) { return partition.GetRanges(id, t), nil }
 	selected, err := w.selectRanges(getRanges, 1, selectAll(1, undecided))
@@ -84,13 +84,14 @@ func (w *worker) selectFiles(partition *part.Partition, undecided conditionSet) 
 		return nil, err
 	}
 	undecided = selected[0].undecided
-	selected = selectAll(len(partition.Files), undecided)
-	for _, index := range w.pruneOrder {
-		if c := &w.conditions[index]; c.interval != nil && undecided&(1<<index) != 0 && len(selected) > 0 {
-			selected = w.pruneByInterval(selected, index, partition.GetFileRanges(w.Columns[c.inputs[0]].ID, w.Columns[c.inputs[0]].Type))
-		}
+	getRanges = func(id schema.ColumnID, t *column.Type) (part.Ranges, error) {
+		return partition.GetFileRanges(id, t), nil
 	}
-	return selected, nil
+	selected, err = w.prune(getRanges, len(partition.Files), selectAll(len(partition.Files), undecided&w.fileConditions))
+	for index := range selected {
+		selected[index].undecided |= undecided &^ w.fileConditions
+	}
+	return selected, err
 }
 
 // finishTask replaces finished by its subtasks.

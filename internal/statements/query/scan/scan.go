@@ -87,7 +87,9 @@ type scanner struct {
 	output     []columnRead
 
 	partitionKeyColumns []schema.ColumnID
-	keyIntervals        []keyInterval // Nil unless the scan is a lookup.
+	// fileConditions compare a column of a fixed width with constants. They are decided for all files of a partition at once.
+	fileConditions conditionSet
+	keyIntervals   []keyInterval // Nil unless the scan is a lookup.
 
 	cutoff       *operator.Cutoff // Nil unless ORDER BY ... LIMIT sorts by one of Columns first.
 	cutoffColumn int

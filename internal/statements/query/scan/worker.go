@@ -121,7 +121,7 @@ func (w *worker) splitFile(t task) error {
 	if err != nil {
 		return err
 	}
-	if segmentCount == 1 && w.cutoff == nil && w.areIntervals(t.undecided) { // selectFiles has used the same ranges.
+	if segmentCount == 1 && w.cutoff == nil && t.undecided&^w.fileConditions == 0 { // selectFiles has used the same ranges.
 		t.segmentNumber = 1
 		return w.splitSegment(t)
 	}
