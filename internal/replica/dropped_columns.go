@@ -14,23 +14,34 @@ import (
 
 // RemoveDroppedColumns rewrites this replica's parts of a partition, or of all if partitionID is empty, that store a column
 // which was dropped by tableVersion. It returns once their former files are deleted.
-//
-// The log has no entry for that. The new file has the same rows and the next level, so the inventory serves it in place of the former.
 func (h *Host) RemoveDroppedColumns(ctx context.Context, tableUUID string, tableVersion uint64, partitionID string) error {
+	return h.rewriteOutdatedFiles(ctx, tableUUID, tableVersion, partitionID, "OPTIMIZE leaves a dropped column", (*part.File).HasDroppedColumn)
+}
+
+// AddMissingFilters is like RemoveDroppedColumns, for the parts that lack a bloom filter.
+func (h *Host) AddMissingFilters(ctx context.Context, tableUUID string, tableVersion uint64, partitionID string) error {
+	return h.rewriteOutdatedFiles(ctx, tableUUID, tableVersion, partitionID, "MATERIALIZE INDEX leaves a part without the index", (*part.File).LacksFilter)
+}
+
+// fileTest reports whether a file differs from what table would write.
+type fileTest func(*part.File, *schema.Table) (bool, error)
+
+// rewriteOutdatedFiles writes no log entry. A new file has the same rows and the next level, so the inventory serves it in place of the former.
+func (h *Host) rewriteOutdatedFiles(ctx context.Context, tableUUID string, tableVersion uint64, partitionID, failure string, isOutdated fileTest) error {
 	g, err := h.getGroup(tableUUID)
 	if err != nil {
 		return err
 	}
 	return g.tasks.run(ctx, func(ctx context.Context) error {
 		for {
-			files, err := g.listFilesWithDroppedColumns(ctx, tableVersion, partitionID)
+			files, err := g.listFilesToRewrite(ctx, tableVersion, partitionID, isOutdated)
 			if err != nil {
 				return err
 			} else if files == nil {
 				return g.waitForReplacedFiles(ctx, partitionID)
 			}
 			for _, file := range files {
-				if err := g.rewriteFile(ctx, file, "OPTIMIZE leaves a dropped column", func(target *inventory.File, _ *schema.Table) { target.Level++ }); err != nil {
+				if err := g.rewriteFile(ctx, file, failure, func(target *inventory.File, _ *schema.Table) { target.Level++ }); err != nil {
 					return err
 				}
 			}
@@ -38,7 +49,7 @@ func (h *Host) RemoveDroppedColumns(ctx context.Context, tableUUID string, table
 	})
 }
 
-func (g *group) listFilesWithDroppedColumns(ctx context.Context, tableVersion uint64, partitionID string) (files []inventory.File, err error) {
+func (g *group) listFilesToRewrite(ctx context.Context, tableVersion uint64, partitionID string, isOutdated fileTest) (files []inventory.File, err error) {
 	options := part.ReadOptions{WaitForLeader: true, IncludeDetached: true, MinimumVersion: tableVersion}
 	snapshot, err := g.waitForSnapshot(ctx, options)
 	if err != nil {
@@ -58,10 +69,10 @@ func (g *group) listFilesWithDroppedColumns(ctx context.Context, tableVersion ui
 	table := snapshot.Table
 	for _, partition := range selectPartitions(snapshot, partitionID) {
 		for _, handle := range partition.Files {
-			hasDroppedColumn, err := handle.HasDroppedColumn(table)
+			needsRewrite, err := isOutdated(handle, table)
 			if err != nil {
 				return nil, err
-			} else if hasDroppedColumn {
+			} else if needsRewrite {
 				file, _ := inventory.ParseFileName(g.files.FS.PathBase(handle.Path()))
 				files = append(files, file)
 			}

@@ -83,14 +83,16 @@ func (p *parser) parseTableElements(statement *CreateTable) {
 		next := p.peek()
 		isColumn := !next.isName() || p.isTypeName(next)
 		if !isColumn {
-			p.refuse("a table's ", "INDEX", "CONSTRAINT")
+			p.refuse("a table's ", "CONSTRAINT")
 		}
 		if (!isColumn || p.isAtProjectionQuery()) && p.accept("PROJECTION") {
 			statement.Projections = append(statement.Projections, p.parseProjectionDefinition())
+		} else if (!isColumn || p.isAtIndexDefinition()) && p.accept("INDEX") {
+			statement.Indexes = append(statement.Indexes, p.parseIndexDefinition())
 		} else if p.accept("PRIMARY KEY") {
 			statement.PrimaryKey = p.parseExpression()
 		} else {
-			statement.Columns = append(statement.Columns, p.parseColumnDefinition())
+			statement.addColumn(p.parseTableColumn())
 			p.refuse("a column's ", "PRIMARY KEY")
 		}
 		if !p.accept(",") {
@@ -108,7 +110,6 @@ func (p *parser) isTypeName(t token) bool {
 
 // parseTableClause parses one clause after the columns, and reports whether there was one.
 func (p *parser) parseTableClause(statement *CreateTable) bool {
-	p.refuse("", "SAMPLE BY")
 	p.refuse("CREATE TABLE ", "CLONE AS")
 	switch {
 	case statement.As == nil && statement.Columns == nil && p.accept("AS"):
@@ -126,6 +127,8 @@ func (p *parser) parseTableClause(statement *CreateTable) bool {
 		p.refuse("a sort key with ", "DESC")
 	case statement.PrimaryKey == nil && p.accept("PRIMARY KEY"):
 		statement.PrimaryKey = p.parseExpression()
+	case statement.SampleBy == nil && p.accept("SAMPLE BY"):
+		statement.SampleBy = p.parseExpression()
 	case statement.TTL == nil && p.accept("TTL"):
 		statement.TTL = p.parseTTL()
 	case statement.TableSettings == nil && p.accept("SETTINGS"):
@@ -154,7 +157,9 @@ var columnKeywords = newKeywordSet("DEFAULT MATERIALIZED ALIAS EPHEMERAL")
 
 func (p *parser) parseColumnDefinition() ColumnDefinition {
 	definition := ColumnDefinition{Name: p.parseColumnName()}
-	p.parseColumnProperties(&definition, !p.token.isIn(columnKeywords))
+	if p.parseColumnProperties(&definition, !p.token.isIn(columnKeywords)); definition.DefaultKind == schema.AliasKind {
+		p.failUnsupported("an ALIAS column of a view or a dictionary")
+	}
 	return definition
 }
 
@@ -164,10 +169,10 @@ func (p *parser) parseColumnProperties(definition *ColumnDefinition, hasType boo
 		definition.Type, definition.SimpleFunction = p.parseColumnType()
 	}
 	for {
-		p.refuse("a column with ", "ALIAS", "EPHEMERAL", "TTL", "STATISTICS", "AUTO_INCREMENT")
+		p.refuse("a column with ", "EPHEMERAL", "TTL", "STATISTICS", "AUTO_INCREMENT")
 		switch {
-		case definition.Default == nil && (p.token.is("DEFAULT") || p.token.is("MATERIALIZED")):
-			definition.DefaultKind = acceptAny(p, schema.Default, schema.Materialized)
+		case definition.Default == nil && (p.token.is("DEFAULT") || p.token.is("MATERIALIZED") || p.token.is("ALIAS")):
+			definition.DefaultKind = acceptAny(p, schema.Default, schema.Materialized, schema.AliasKind)
 			definition.Default = p.parseExpression()
 		case p.accept("COMMENT"):
 			definition.Comment = p.parseString()
@@ -235,8 +240,13 @@ func (p *parser) parseAlter() *AlterTable {
 func (p *parser) parseAlterCommand() AlterCommand {
 	command := AlterCommand{Kind: acceptAny(p, AddColumn, DropColumn, CommentColumn, ModifyTTL, RemoveTTL, ModifyComment,
 		DropPartition, DetachPartition, AttachPartition, Freeze, Unfreeze, AttachBackup, ModifyQuery, AddProjection, DropProjection, MaterializeProjection,
-		AddShards, MoveStream, SkipStream, ResumeStreams, ForgetBackupDestination, RenameColumn, ModifyColumn, ModifySetting, ResetSetting, ReplacePartition)}
+		AddShards, MoveStream, SkipStream, ResumeStreams, ForgetBackupDestination, RenameColumn, ModifyColumn, ModifySetting, ResetSetting, ReplacePartition,
+		AddIndex, DropIndex, MaterializeIndex, ModifySampleBy, RemoveSampleBy)}
 	switch command.Kind {
+	case AddIndex, DropIndex, MaterializeIndex:
+		p.parseIndexCommand(&command)
+	case ModifySampleBy:
+		command.SampleBy = p.parseExpression()
 	case RenameColumn, ModifyColumn, ModifySetting, ResetSetting:
 		p.parseModifyCommand(&command)
 	case ModifyQuery:
@@ -245,7 +255,7 @@ func (p *parser) parseAlterCommand() AlterCommand {
 		p.parseProjectionCommand(&command)
 	case AddColumn:
 		command.Conditional = p.accept("IF NOT EXISTS")
-		command.Column = p.parseColumnDefinition()
+		command.Column = p.parseTableColumn()
 		if command.First = p.accept("FIRST"); !command.First && p.accept("AFTER") {
 			command.After = p.parseColumnName()
 		}
@@ -257,7 +267,7 @@ func (p *parser) parseAlterCommand() AlterCommand {
 		}
 	case ModifyTTL:
 		command.TTL = p.parseTTL()
-	case RemoveTTL, ResumeStreams:
+	case RemoveTTL, RemoveSampleBy, ResumeStreams:
 	case AddShards:
 		p.parseShardCount(&command)
 	case MoveStream, SkipStream:

@@ -462,7 +462,7 @@ func (p *parser) parseQualifiedName(first string) Expression {
 		if p.accept("*") {
 			return p.parseAsterisk(parts)
 		}
-		parts = append(parts, p.parseColumnName())
+		parts = append(parts, p.parseName("a column name"))
 	}
 	return NewIdentifier(parts...)
 }

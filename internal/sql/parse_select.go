@@ -221,7 +221,7 @@ func (p *parser) parseJoin(hasTable bool) (Join, bool) {
 		p.advance()
 		join.Using = p.parseColumnNames()
 	case p.accept("USING"):
-		join.Using = parseList(p, p.parseColumnName)
+		join.Using = parseList(p, func() string { return p.parseName("a column name") })
 	default:
 		p.failExpected("ON or USING")
 	}

@@ -30,6 +30,9 @@ func (p *parser) parseCreateView() *CreateView {
 	if p.accept("(") {
 		p.parseTableElements(storage)
 	}
+	if storage.Aliases != nil || storage.Indexes != nil {
+		p.failUnsupported("an ALIAS column or an INDEX in the column list of a materialized view")
+	}
 	clausesStart := p.token.start
 	for !p.token.is("AS") && p.parseTableClause(storage) {
 		continue
@@ -40,7 +43,7 @@ func (p *parser) parseCreateView() *CreateView {
 		p.failExpected("TO or ENGINE")
 	case statement.To == nil:
 		statement.Storage = storage
-	case hasStorage || storage.PartitionBy != nil || storage.TTL != nil || storage.TableSettings != nil:
+	case hasStorage || storage.PartitionBy != nil || storage.SampleBy != nil || storage.TTL != nil || storage.TableSettings != nil:
 		p.failAt(clausesStart, errcode.SyntaxError, "Syntax error: a view with TO has no ENGINE, keys or settings of its own")
 	}
 	statement.Populate = p.accept("POPULATE")

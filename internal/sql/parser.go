@@ -260,7 +260,14 @@ func (p *parser) parseName(expected string) string {
 	return p.advance().text
 }
 
-func (p *parser) parseColumnName() string { return p.parseName("a column name") }
+// parseColumnName also takes the name of a field of a Nested column without quotes.
+func (p *parser) parseColumnName() string {
+	parts := []string{p.parseName("a column name")}
+	for p.accept(".") {
+		parts = append(parts, p.parseName("a field name"))
+	}
+	return strings.Join(parts, ".")
+}
 
 func (p *parser) parseDatabaseName() string { return p.parseName("a database name") }
 

@@ -28,7 +28,8 @@ type ColumnDefinition struct {
 	DefaultKind    schema.DefaultKind
 	Default        Expression
 	Comment        string
-	Codec          string // The text between the parentheses of CODEC.
+	Codec          string             // The text between the parentheses of CODEC.
+	Fields         []ColumnDefinition // The arrays of a Nested column, which has no Type. Only ADD COLUMN has them.
 }
 
 // CreateTable is CREATE TABLE.
@@ -40,12 +41,15 @@ type CreateTable struct {
 	Select        *Select // AS SELECT.
 	IsEmpty       bool    // EMPTY AS SELECT takes only the columns of Select.
 	Columns       []ColumnDefinition
+	Aliases       []AliasDefinition
+	Indexes       []IndexDefinition
 	Projections   []ProjectionDefinition
 	As            *TableName // The table whose definition is copied.
 	Engine        *Function  // Nil without an ENGINE clause.
 	PartitionBy   Expression
 	OrderBy       Expression
 	PrimaryKey    Expression
+	SampleBy      Expression
 	TTL           Expression
 	TableSettings []Setting
 	Comment       string
@@ -123,6 +127,8 @@ type AlterCommand struct {
 	Source           TableName            // ReplacePartition.
 	LoadedPartitions []Partition          // AttachBackup.
 	Projection       ProjectionDefinition // Only AddProjection sets more than its Name.
+	Index            IndexDefinition      // Only AddIndex sets more than its Name.
+	SampleBy         Expression           // ModifySampleBy.
 	Query            *Select              // ModifyQuery.
 	BackupName       string               // Freeze, Unfreeze and AttachBackup. The destination of ForgetBackupDestination.
 	Stream           string               // MoveStream and SkipStream.

@@ -14,6 +14,8 @@ func TestReportStatements(t *testing.T) { compareScript(t, "reports.sql") }
 
 func TestColumnChanges(t *testing.T) { compareScript(t, "column_changes.sql") }
 
+func TestAliasesAndNestedColumns(t *testing.T) { compareScript(t, "aliases_and_nested.sql") }
+
 // compareScript compares the results of a file of testdata on three shards, through a different node each time.
 func compareScript(t *testing.T, name string) {
 	engine, cluster := startReference(t), clustertest.Start(t, localcluster.Options{Shards: 3})

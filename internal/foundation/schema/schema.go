@@ -45,6 +45,8 @@ type Column struct {
 	// SimpleFunction is f of SimpleAggregateFunction(f, Type). IsSummed marks a column that SummingMergeTree adds up.
 	SimpleFunction string `json:"simple_function,omitempty"`
 	IsSummed       bool   `json:"is_summed,omitempty"`
+	// IsNested marks an array such as n.a that must have the sizes of the other marked arrays with its prefix.
+	IsNested bool `json:"is_nested,omitempty"`
 	// EarlierTypes has the types that MODIFY COLUMN has replaced, the oldest first. It omits an enum that has only gained members.
 	EarlierTypes []EarlierType `json:"earlier_types,omitempty"`
 	// PartDefault, if not nil, replaces Type and Expression for the parts that lack the column.
@@ -78,6 +80,10 @@ type Table struct {
 	PrimaryKey string            `json:"primary_key,omitempty"`
 	Settings   map[string]string `json:"settings,omitempty"`
 	Comment    string            `json:"comment,omitempty"`
+
+	Aliases  []Alias `json:"aliases,omitempty"` // By Position.
+	Indexes  []Index `json:"indexes,omitempty"`
+	SampleBy string  `json:"sample_by,omitempty"`
 
 	// FormerNames has one element for each RENAME COLUMN, in order.
 	FormerNames []FormerName `json:"former_names,omitempty"`

@@ -110,6 +110,8 @@ func (e *Engine) handleMaintenance(ctx context.Context, request *maintenanceRequ
 		err = host.Restart(ctx, request.TableUUID)
 	case string(sql.MaterializeProjection):
 		err = e.materializeProjection(ctx, request)
+	case string(sql.MaterializeIndex):
+		err = host.AddMissingFilters(ctx, request.TableUUID, request.TableVersion, request.PartitionID)
 	case prepareArchiveAction:
 		err = e.prepareArchive(ctx, request)
 	case writeArchiveAction:

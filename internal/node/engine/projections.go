@@ -19,8 +19,11 @@ import (
 // waitForMutations applies mutations_sync to MATERIALIZE PROJECTION and MODIFY TTL. Without it, the replicas work in the background.
 func (x *execution) waitForMutations(ctx context.Context, statement sql.Statement) error {
 	alter, isAlter := statement.(*sql.AlterTable)
-	if !isAlter || x.settings.MutationsSync == 0 {
+	if !isAlter {
 		return nil
+	}
+	if err := x.materializeIndexes(ctx, alter); err != nil || x.settings.MutationsSync == 0 {
+		return err
 	}
 	ctx, cancel := x.limitWait(ctx)
 	defer cancel()

@@ -119,7 +119,7 @@ func (x *execution) listDescribedColumns(ctx context.Context, source *sql.TableS
 		if err != nil {
 			return nil, err
 		}
-		return ddl.ListVisibleColumns(table), nil
+		return ddl.ListDeclaredColumns(table), nil
 	}
 	fields, err := x.executor.Describe(ctx, x.newRequest(&sql.Select{Columns: []sql.Expression{&sql.Asterisk{}}, From: source}))
 	columns := make([]schema.Column, len(fields))

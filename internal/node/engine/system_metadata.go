@@ -28,29 +28,30 @@ const databaseEngine = "Atomic"
 
 func (e *Engine) defineSystemTables() map[string]*query.VirtualTable {
 	return map[string]*query.VirtualTable{
-		"backups":            e.defineBackups(),
-		"clusters":           e.defineClusters(),
-		"columns":            e.defineColumns(),
-		"databases":          e.defineDatabases(),
-		"detached_parts":     e.defineDetachedParts(),
-		"dictionaries":       e.defineDictionaries(),
-		"disks":              e.defineDisks(),
-		"functions":          defineFunctions(),
-		"kafka_consumers":    e.defineKafkaConsumers(),
-		"merges":             e.defineMerges(),
-		"mutations":          e.defineMutations(),
-		"parts":              e.defineParts(),
-		"insert_queue":       e.defineInsertQueue(),
-		"processes":          e.defineProcesses(),
-		"projections":        e.defineProjections(),
-		"query_log":          e.defineQueryLog(),
-		"replicas":           e.defineReplicas(),
-		"replicated_fetches": e.defineFetches(),
-		"replication_queue":  e.defineQueue(),
-		"restores":           e.defineRestores(),
-		"settings":           defineSettings(),
-		"streams":            e.defineStreams(),
-		"tables":             e.defineTables(),
+		"backups":               e.defineBackups(),
+		"clusters":              e.defineClusters(),
+		"columns":               e.defineColumns(),
+		"data_skipping_indices": e.defineIndexes(),
+		"databases":             e.defineDatabases(),
+		"detached_parts":        e.defineDetachedParts(),
+		"dictionaries":          e.defineDictionaries(),
+		"disks":                 e.defineDisks(),
+		"functions":             defineFunctions(),
+		"kafka_consumers":       e.defineKafkaConsumers(),
+		"merges":                e.defineMerges(),
+		"mutations":             e.defineMutations(),
+		"parts":                 e.defineParts(),
+		"insert_queue":          e.defineInsertQueue(),
+		"processes":             e.defineProcesses(),
+		"projections":           e.defineProjections(),
+		"query_log":             e.defineQueryLog(),
+		"replicas":              e.defineReplicas(),
+		"replicated_fetches":    e.defineFetches(),
+		"replication_queue":     e.defineQueue(),
+		"restores":              e.defineRestores(),
+		"settings":              defineSettings(),
+		"streams":               e.defineStreams(),
+		"tables":                e.defineTables(),
 	}
 }
 
@@ -105,6 +106,7 @@ func (e *Engine) defineTables() *query.VirtualTable {
 		stringColumn("partition_key", func(t row) string { return ddl.FormatKey(t.PartitionBy) }),
 		stringColumn("sorting_key", func(t row) string { return strings.Join(ddl.ListSortKey(t), ", ") }),
 		stringColumn("primary_key", ddl.FormatPrimaryKey),
+		stringColumn("sampling_key", func(t row) string { return t.SampleBy }),
 		e.newPartTotalColumn("total_rows", replica.PartInfo.CountStoredRows),
 		e.newPartTotalColumn("total_bytes", func(p replica.PartInfo) uint64 { return p.File.GetSize() }),
 		e.newPartTotalColumn("active_parts", constant[replica.PartInfo, uint64](1)),
@@ -126,7 +128,7 @@ func (e *Engine) defineColumns() *query.VirtualTable {
 		tables, err := e.listDefinitions(ctx, request)
 		var rows []*columnRow
 		for _, table := range tables {
-			for index, c := range ddl.ListVisibleColumns(table) {
+			for index, c := range ddl.ListDeclaredColumns(table) {
 				rows = append(rows, &columnRow{c, table, index + 1})
 			}
 		}
@@ -147,7 +149,7 @@ func (e *Engine) defineColumns() *query.VirtualTable {
 		flagColumn("is_in_partition_key", func(c row) bool { return ddl.MentionsColumn(c.Name, c.table.PartitionBy...) }),
 		flagColumn("is_in_sorting_key", func(c row) bool { return ddl.IsInSortKey(c.table, c.Column) }),
 		flagColumn("is_in_primary_key", func(c row) bool { return ddl.MentionsColumn(c.Name, "("+ddl.FormatPrimaryKey(c.table)+")") }),
-		flagColumn("is_in_sampling_key", constant[row](false)),
+		flagColumn("is_in_sampling_key", func(c row) bool { return ddl.MentionsColumn(c.Name, c.table.SampleBy) }),
 		stringColumn("compression_codec", func(c row) string { return ddl.FormatCodec(c.Column) }),
 		nullableColumn(uint64Column("character_octet_length", func(c row) int { return c.Type.Length }), hasKind(column.KindFixedString)),
 		nullableColumn(uint64Column("numeric_precision", func(c row) int { precision, _ := getPrecision(c.Type); return precision }), hasPrecision),

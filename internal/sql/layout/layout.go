@@ -33,6 +33,7 @@ type Layout struct {
 	zeroBytes       []int
 	minimumRowBytes int
 	volatileColumns []int
+	nestedSiblings  [][]int       // See listNestedSiblings.
 	partitionKey    *expr.Program // Nil without PARTITION BY.
 	evaluators      *sync.Pool    // Of partitionKey.
 	calendarKey     calendarKey
@@ -80,13 +81,13 @@ func haveEqualExpressions(a, b *schema.Table) bool {
 		a.TTLFunctionVersion == b.TTLFunctionVersion && a.PartitionFunctionVersion == b.PartitionFunctionVersion &&
 		slices.EqualFunc(a.Columns, b.Columns, func(a, b schema.Column) bool {
 			return a.ID == b.ID && a.Name == b.Name && a.Expression == b.Expression && a.FunctionVersion == b.FunctionVersion && a.Type.Equal(b.Type) &&
-				(a.PartDefault == nil) == (b.PartDefault == nil)
+				(a.PartDefault == nil) == (b.PartDefault == nil) && a.IsNested == b.IsNested
 		})
 }
 
 // Compile validates and compiles the expressions of table.
 func Compile(table *schema.Table) (*Layout, error) {
-	l := &Layout{table: table, fields: listFields(table), defaults: make([]*expr.Program, len(table.Columns))}
+	l := &Layout{table: table, fields: listFields(table), defaults: make([]*expr.Program, len(table.Columns)), nestedSiblings: listNestedSiblings(table)}
 	if err := CheckTimeZones(table); err != nil {
 		return nil, err
 	}
@@ -204,7 +205,9 @@ func (l *Layout) Complete(supplied []column.Vector, missing [][]uint8, rowCount 
 	block := &column.Block{RowCount: rowCount, Vectors: slices.Clone(supplied)}
 	for _, index := range l.defaultOrder {
 		var err error
-		if supplied[index] == nil {
+		if sibling := l.findSuppliedSibling(index, supplied); sibling != nil {
+			block.Vectors[index] = newSiblingDefaults(l.fields[index].Type, sibling)
+		} else if supplied[index] == nil {
 			block.Vectors[index], err = l.computeColumn(l.defaults, index, block, resources)
 		} else if missing != nil && slices.Contains(missing[index], 1) {
 			block.Vectors[index], err = l.fillRows(index, block, missing[index], resources)

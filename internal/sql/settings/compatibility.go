@@ -157,7 +157,6 @@ var compatibilityDefinitions = map[string]definition{
 	"use_concurrency_control":                           defineIgnored("Bool", "1"),
 	"use_hedged_requests":                               defineIgnored("Bool", "1"),
 	"use_query_cache":                                   defineIgnored("Bool", "0"),
-	"use_skip_indexes":                                  defineIgnored("Bool", "1"),
 	"use_uncompressed_cache":                            defineIgnored("Bool", "0"),
 
 	// These apply only to types that are refused.
@@ -171,7 +170,7 @@ var compatibilityDefinitions = map[string]definition{
 	"allow_suspicious_variant_types":                                    defineIgnored("Bool", "0"),
 	"enable_json_type":                                                  defineIgnored("Bool", "1"),
 	"enable_time_time64_type":                                           defineIgnored("Bool", "1"),
-	"flatten_nested":                                                    defineIgnored("Bool", "1"),
+	"flatten_nested":                                                    defineFixed("Bool", "1"),
 	"input_format_binary_read_json_as_string":                           defineIgnored("Bool", "0"),
 	"output_format_binary_write_json_as_string":                         defineIgnored("Bool", "0"),
 	"output_format_native_use_flattened_dynamic_and_json_serialization": defineIgnored("Bool", "0"),

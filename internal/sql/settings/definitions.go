@@ -78,6 +78,7 @@ var implementedDefinitions = map[string]definition{
 	"offset": define(uint64Type, "0", func(s *Settings) *uint64 { return &s.Offset },
 		"An OFFSET applied to the result of a query."),
 	"optimize_use_projections": define(boolType, "1", func(s *Settings) *bool { return &s.UseProjections }, "0 makes a query ignore all projections."),
+	"use_skip_indexes":         define(boolType, "1", func(s *Settings) *bool { return &s.UsesSkipIndexes }, "Skip the granules that a bloom_filter index excludes."),
 	"use_query_condition_cache": define(boolType, "1", func(s *Settings) *bool { return &s.UsesConditionCache },
 		"0 makes a repeated aggregation read all its parts again, and ignore the states that earlier runs have cached."),
 	"force_optimize_projection": define(boolType, "0", func(s *Settings) *bool { return &s.RequiresProjection },

@@ -58,6 +58,7 @@ type Settings struct {
 	AsteriskHasMaterialized     bool
 	UseProjections              bool
 	UsesConditionCache          bool
+	UsesSkipIndexes             bool
 	RequiresProjection          bool
 	SessionTimeZone             string // See GetTimeZone.
 	JoinUseNulls                bool

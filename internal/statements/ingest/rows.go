@@ -153,6 +153,9 @@ func (i *Insert) completeRows(supplied insertid.SuppliedColumns, rowCount, estim
 	}
 	resources := i.newResources(estimatedBytes)
 	block, err := i.layout.Complete(supplied.Vectors, supplied.Missing, rowCount, resources)
+	if err == nil {
+		err = i.layout.CheckNestedSizes(block)
+	}
 	for index := 0; index < len(i.table.Columns) && err == nil; index++ {
 		err = i.checkRange(index, supplied, block, resources)
 	}

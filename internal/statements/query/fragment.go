@@ -250,6 +250,7 @@ func (r *fragmentRun) openScan(environment *operator.Environment, snapshot *part
 		return operator.Stream{}, nil, err
 	}
 	request := scan.Request{Snapshot: snapshot, Columns: r.fragment.Source.Columns, Counters: &r.counters, Scheduler: r.executor.scheduler}
+	request.IgnoresIndexes = !r.fragment.Session.Settings.UsesSkipIndexes
 	request.IsStreamed = !slices.ContainsFunc(r.fragment.Steps, func(step plan.Step) bool { return step.Aggregate != nil || step.Sort != nil })
 	if len(steps) > 0 && steps[0].Filter != nil {
 		request.Filter, request.Output, steps = steps[0].Filter.Expression, steps[0].Output, steps[1:]

@@ -25,8 +25,9 @@ type Segment struct {
 	granules []Granule
 	rowCount int
 	// boundaries holds the offsets between which the blocks lie. Each column has a dictionary block, which is
-	// empty if the column has no strings, and then one block for each granule.
+	// empty if the column has no strings, and then one block for each granule. The pages of filters follow.
 	boundaries []int64
+	filters    []filterLayout
 	// sections has each column's encoded ranges, and then the encoded keys.
 	sections sectionList
 	// inline, if not nil, replaces boundaries and sections.
@@ -64,10 +65,11 @@ func (s source) readSegment(f *footer, index int) (*Segment, error) {
 		position += int64(cursor.ReadCount(int(entry.indexExtent.offset - position)))
 	}
 	segment.boundaries[len(segment.boundaries)-1] = position
-	if rowCount == 0 || rowCount != entry.rowCount || position != entry.indexExtent.offset {
+	segment.sections = s.readSections(&cursor, columnCount+1)
+	segment.parseFilters(&cursor, entry.indexExtent.offset)
+	if position = segment.boundaries[len(segment.boundaries)-1]; rowCount == 0 || rowCount != entry.rowCount || position != entry.indexExtent.offset {
 		cursor.Fail("%d rows end at offset %d, expected %d rows and offset %d", rowCount, position, entry.rowCount, entry.indexExtent.offset)
 	}
-	segment.sections = s.readSections(&cursor, columnCount+1)
 	if err := cursor.Finish(); err != nil {
 		return nil, NewCorruptionError(s.path, "index of segment %d: %w", index, err)
 	}

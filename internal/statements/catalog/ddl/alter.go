@@ -13,16 +13,25 @@ import (
 // alterDefinition applies a command that changes the definition to table, which the caller owns.
 // It reports whether anything changed.
 func alterDefinition(table *schema.Table, command sql.AlterCommand) (bool, error) {
-	table.Columns = slices.Clone(table.Columns)
+	table.Columns, table.Aliases, table.Indexes = slices.Clone(table.Columns), slices.Clone(table.Aliases), slices.Clone(table.Indexes)
 	switch command.Kind {
 	case sql.AddColumn:
-		if command.Conditional && table.FindColumn(command.Column.Name) != nil {
+		if command.Column.Fields != nil {
+			return addNestedColumn(table, command)
+		}
+		if command.Conditional && findDeclaredPosition(table, command.Column.Name) >= 0 {
 			return false, nil
 		}
-		return true, addColumn(table, command)
+		return true, addDeclaredColumn(table, command)
 	case sql.DropColumn, sql.CommentColumn, sql.RenameColumn, sql.ModifyColumn:
 		target := table.FindColumn(command.Column.Name)
-		switch {
+		switch aliasIndex, fields := table.FindAlias(command.Column.Name), listNestedFields(table, command.Column.Name); {
+		case aliasIndex >= 0:
+			return alterAlias(table, aliasIndex, command)
+		case target == nil && fields != nil && command.Kind == sql.DropColumn:
+			return true, dropNestedColumn(table, fields)
+		case target == nil && fields != nil:
+			return false, errcode.New(errcode.NotImplemented, "%s of the whole Nested column %q is not supported; name one of its arrays", command.Kind, command.Column.Name)
 		case target == nil && command.Conditional:
 			return false, nil
 		case target == nil:
@@ -37,6 +46,10 @@ func alterDefinition(table *schema.Table, command sql.AlterCommand) (bool, error
 		target.Comment = command.Column.Comment
 	case sql.AddProjection, sql.DropProjection, sql.MaterializeProjection:
 		return alterProjections(table, command)
+	case sql.AddIndex, sql.DropIndex, sql.MaterializeIndex:
+		return alterIndexes(table, command)
+	case sql.ModifySampleBy, sql.RemoveSampleBy:
+		return true, defineSampleKey(table, command.SampleBy)
 	case sql.ModifySetting, sql.ResetSetting:
 		return modifySettings(table, command)
 	case sql.ModifyTTL:
@@ -67,11 +80,8 @@ func addColumn(table *schema.Table, command sql.AlterCommand) error {
 	case index < 0:
 		index = len(table.Columns)
 	}
-	// The longest dotted name takes precedence, so the column would replace a tuple field in a stored expression.
-	if name := command.Column.Name; strings.Contains(name, ".") && table.FindColumn(name) == nil {
-		if user := findColumnUser(table, schema.Column{Name: name}); user != "" {
-			return errcode.New(errcode.BadArguments, "cannot add column %q, because %s uses that name for a tuple field", name, user)
-		}
+	if err := checkTupleFieldName(table, command.Column.Name); err != nil {
+		return err
 	}
 	if command.Column.Default == nil {
 		command.Column.DefaultKind, command.Column.Default = makeSiblingDefault(table, command.Column)
@@ -93,10 +103,28 @@ func addColumn(table *schema.Table, command sql.AlterCommand) error {
 	return inferColumnTypes(table)
 }
 
-func dropColumn(table *schema.Table, target schema.Column) error {
+// checkTupleFieldName refuses a new column that would replace a tuple field in a stored expression: the longest dotted name takes precedence.
+func checkTupleFieldName(table *schema.Table, name string) error {
+	if strings.Contains(name, ".") && findDeclaredPosition(table, name) < 0 {
+		if user := findColumnUser(table, schema.Column{Name: name}); user != "" {
+			return errcode.New(errcode.BadArguments, "cannot add column %q, because %s uses that name for a tuple field", name, user)
+		}
+	}
+	return nil
+}
+
+func refuseUsedColumn(table *schema.Table, target schema.Column) error {
 	if user := findColumnUser(table, target); user != "" {
 		return errcode.New(errcode.IllegalColumn, "cannot drop column %q, because %s uses it", target.Name, user)
 	}
+	return nil
+}
+
+func dropColumn(table *schema.Table, target schema.Column) error {
+	if err := refuseUsedColumn(table, target); err != nil {
+		return err
+	}
+	shiftAliases(table, findDeclaredPosition(table, target.Name), -1)
 	for _, hashed := range target.ListHashedTypes() {
 		hashed.DefaultKind = target.DefaultKind
 		recordDroppedColumn(table, hashed)
@@ -114,6 +142,16 @@ func findColumnUser(table *schema.Table, target schema.Column) string {
 		return "TTL"
 	case isReadByPendingDelete(table, target.ID):
 		return "a delete that system.mutations lists as unfinished"
+	}
+	for _, index := range table.Indexes {
+		if MentionsColumn(target.Name, index.Expression) {
+			return "the index " + sql.QuoteName(index.Name)
+		}
+	}
+	for _, alias := range table.Aliases {
+		if MentionsColumn(target.Name, alias.Expression) {
+			return "the ALIAS column " + sql.QuoteName(alias.Name)
+		}
 	}
 	for _, other := range table.Columns {
 		if other.ID != target.ID && MentionsColumn(target.Name, other.Expression) {

@@ -60,10 +60,23 @@ func defineTable(statement *sql.CreateTable, source *schema.Table) (*schema.Tabl
 			return nil, err
 		}
 	}
+	for _, alias := range statement.Aliases {
+		if err := insertAlias(table, alias.Position, alias.ColumnDefinition); err != nil {
+			return nil, err
+		}
+	}
+	for _, index := range statement.Indexes {
+		if _, err := alterIndexes(table, sql.AlterCommand{Kind: sql.AddIndex, Index: index}); err != nil {
+			return nil, err
+		}
+	}
 	if err := inferColumnTypes(table); err != nil {
 		return nil, err
 	}
 	if err := defineSortKey(table, statement); err != nil {
+		return nil, err
+	}
+	if err := defineSampleKey(table, statement.SampleBy); err != nil {
 		return nil, err
 	}
 	for _, element := range sql.GetTupleElements(statement.PartitionBy) {
@@ -95,9 +108,11 @@ func inheritDefinition(statement *sql.CreateTable, source *schema.Table) (*sql.C
 	}
 	inherited, result := parsed.(*sql.CreateTable), *statement
 	result.Columns, result.Projections = inherited.Columns, inherited.Projections
+	result.Aliases, result.Indexes = inherited.Aliases, inherited.Indexes
 	result.PartitionBy = cmp.Or(result.PartitionBy, inherited.PartitionBy)
 	if result.OrderBy == nil && result.PrimaryKey == nil {
 		result.OrderBy, result.PrimaryKey = inherited.OrderBy, inherited.PrimaryKey
+		result.SampleBy = cmp.Or(result.SampleBy, inherited.SampleBy)
 	}
 	if result.Engine == nil {
 		result.Engine, result.TTL = inherited.Engine, cmp.Or(result.TTL, inherited.TTL)
@@ -113,19 +128,26 @@ func formatEngine(engine *sql.Function) string {
 	return sql.FormatExpression(engine)
 }
 
-// insertColumn adds a column at index. Its Type stays nil if the definition has none.
-func insertColumn(table *schema.Table, index int, definition sql.ColumnDefinition) error {
+func checkNewColumn(table *schema.Table, definition sql.ColumnDefinition) error {
 	if err := validateName("column", definition.Name); err != nil {
 		return err
 	}
 	if err := checkCodec(definition); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(table.Columns, func(c schema.Column) bool { return c.Name == definition.Name }) {
+	if slices.ContainsFunc(table.Columns, func(c schema.Column) bool { return c.Name == definition.Name }) || table.FindAlias(definition.Name) >= 0 {
 		return errcode.New(errcode.DuplicateColumn, "column %q already exists", definition.Name)
 	}
-	if len(table.Columns) >= maximumColumnCount {
+	if len(table.Columns)+len(table.Aliases) >= maximumColumnCount {
 		return errcode.New(errcode.BadArguments, "a table can have at most %d columns", maximumColumnCount)
+	}
+	return nil
+}
+
+// insertColumn adds a column at index. Its Type stays nil if the definition has none.
+func insertColumn(table *schema.Table, index int, definition sql.ColumnDefinition) error {
+	if err := checkNewColumn(table, definition); err != nil {
+		return err
 	}
 	added := schema.Column{
 		ID: table.NextColumnID, Name: definition.Name, Type: definition.Type, DefaultKind: definition.DefaultKind,
@@ -161,7 +183,7 @@ func inferColumnTypes(table *schema.Table) error {
 
 // compileOverColumns compiles expression over the visible columns that have a type. clause names it in errors.
 func compileOverColumns(table *schema.Table, expression sql.Expression, clause string) (*expr.Program, error) {
-	if err := layout.CheckTimeZones(table); err != nil {
+	if err := cmp.Or(layout.CheckTimeZones(table), refuseAliasInputs(table, clause, sql.FormatExpression(expression))); err != nil {
 		return nil, err
 	}
 	var inputs []column.Field
@@ -269,7 +291,10 @@ func validateTable(table, previous *schema.Table) error {
 	if !slices.ContainsFunc(table.Columns, func(c schema.Column) bool { return c.DefaultKind != schema.Materialized }) {
 		return errcode.New(errcode.BadArguments, "a table needs at least one column that is not MATERIALIZED")
 	}
-	if err := validateEncoding(table); err != nil {
+	if err := validateAliases(table); err != nil {
+		return err
+	}
+	if err := cmp.Or(validateIndexes(table), validateEncoding(table)); err != nil {
 		return err
 	}
 	if _, err := layout.Compile(table); err != nil {
@@ -280,7 +305,7 @@ func validateTable(table, previous *schema.Table) error {
 
 // validateEncoding checks that the stored form of table can be decoded.
 func validateEncoding(table *schema.Table) error {
-	for _, c := range table.Columns {
+	for _, c := range slices.Concat(table.Columns, column.MapSlice(table.Aliases, func(alias schema.Alias) schema.Column { return alias.Column })) {
 		if _, err := column.ParseType(c.Type.String()); err != nil || containsNothing(c.Type) && table.NamedQuery == nil {
 			return errcode.New(errcode.IllegalColumn, "column %q: the type %s cannot be stored", c.Name, c.Type)
 		}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
@@ -124,14 +125,14 @@ func checkDistributedClauses(statement *sql.CreateTable, target *Table) error {
 			return errcode.New(errcode.UnknownSetting, "the setting %.100q of a Distributed table is unknown or not supported", setting.Name)
 		}
 	}
-	for _, declared := range statement.Columns {
+	for _, declared := range append(column.MapSlice(statement.Aliases, func(a sql.AliasDefinition) sql.ColumnDefinition { return a.ColumnDefinition }), statement.Columns...) {
 		if err := checkCodec(declared); err != nil {
 			return err
 		}
 		if declared.Default == nil {
 			continue
 		}
-		if target == nil || !hasEqualDefault(declared, target.Definition.FindColumn(declared.Name)) {
+		if target == nil || !hasEqualDefault(declared, findDeclaredColumn(target.Definition, declared.Name)) {
 			return errcode.New(errcode.NotImplemented,
 				"column %q: a Distributed table uses the defaults of its target, which lacks %s %s; declare it there first",
 				declared.Name, declared.DefaultKind, sql.FormatExpression(declared.Default))
@@ -166,11 +167,18 @@ func (p *planner) alterDistributedTable(table *Table, target *schema.Table, comm
 
 // isRepeated reports whether table already is what command would make it.
 func isRepeated(table *schema.Table, command sql.AlterCommand) bool {
-	declared, existing := command.Column, table.FindColumn(command.Column.Name)
+	declared, existing := command.Column, findDeclaredColumn(table, command.Column.Name)
 	switch {
+	case declared.Fields != nil:
+		return !slices.ContainsFunc(declared.Fields, func(field sql.ColumnDefinition) bool {
+			stored := table.FindColumn(field.Name)
+			return stored == nil || !stored.Type.Equal(field.Type)
+		})
+	case existing == nil && listNestedFields(table, declared.Name) != nil:
+		return false
 	case command.Kind == sql.RenameColumn && existing == nil:
 		renamed := table.FindInsertedColumn(declared.Name)
-		return command.Conditional || renamed != nil && renamed.Name == command.NewName
+		return command.Conditional || renamed != nil && renamed.Name == command.NewName || renamed == nil && table.FindAlias(command.NewName) >= 0
 	case existing == nil:
 		return command.Kind == sql.DropColumn || (command.Kind == sql.CommentColumn || command.Kind == sql.ModifyColumn) && command.Conditional
 	case command.Kind == sql.ModifyColumn && command.RemovedProperty != "":
@@ -180,6 +188,8 @@ func isRepeated(table *schema.Table, command sql.AlterCommand) bool {
 		return !isChanged && err == nil
 	case command.Kind != sql.AddColumn:
 		return command.Kind == sql.CommentColumn && declared.Comment == existing.Comment
+	case existing.DefaultKind == schema.AliasKind:
+		return (declared.Type == nil || declared.Type.Equal(existing.Type)) && (declared.Default == nil || hasEqualDefault(declared, existing))
 	case command.Conditional && existing.ID < cmp.Or(table.Deduplication.FirstAddedColumnID, table.NextColumnID):
 		return true // Both tables were created with the column.
 	}
@@ -189,7 +199,7 @@ func isRepeated(table *schema.Table, command sql.AlterCommand) bool {
 
 // hasDeclaredPosition reports whether the column id is where an ADD COLUMN command puts it. Later columns do not count.
 func hasDeclaredPosition(table *schema.Table, id schema.ColumnID, command sql.AlterCommand) bool {
-	columns := slices.DeleteFunc(ListVisibleColumns(table), func(c schema.Column) bool { return c.ID > id && c.Name != command.After })
+	columns := slices.DeleteFunc(ListDeclaredColumns(table), func(c schema.Column) bool { return (c.ID > id || c.ID == 0) && c.Name != command.After })
 	return hasPosition(columns, id, command)
 }
 

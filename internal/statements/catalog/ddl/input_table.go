@@ -35,6 +35,9 @@ func (p *planner) createInputTable(name sql.TableName, statement *sql.CreateTabl
 	if cmp.Or(statement.TTL, statement.PartitionBy, statement.OrderBy, statement.PrimaryKey) != nil {
 		return errcode.New(errcode.BadArguments, "a %s table cannot have TTL, PARTITION BY, ORDER BY or PRIMARY KEY", engine)
 	}
+	if statement.Aliases != nil {
+		return newInputAliasError(engine)
+	}
 	columns := statement.Columns
 	if source != nil {
 		inherited, err := inheritDefinition(statement, source)
@@ -58,6 +61,10 @@ func (p *planner) createInputTable(name sql.TableName, statement *sql.CreateTabl
 	}
 	p.describeEffect("CREATE TABLE %s ENGINE = %s", name, engine)
 	return p.putInputTable(table, &schema.Table{})
+}
+
+func newInputAliasError(engine string) error {
+	return errcode.New(errcode.NotImplemented, "an ALIAS column is not supported for the engine %s", engine)
 }
 
 func defineNullTable(_ *Table, statement *sql.CreateTable) error {
@@ -96,6 +103,9 @@ func (p *planner) alterInputTable(previous *Table, commands []sql.AlterCommand) 
 	for _, command := range commands {
 		if !slices.Contains([]sql.AlterKind{sql.AddColumn, sql.DropColumn, sql.CommentColumn, sql.ModifyComment}, command.Kind) {
 			return newInputTableError(table.Definition)
+		}
+		if command.Column.DefaultKind == schema.AliasKind {
+			return newInputAliasError(table.Definition.Engine)
 		}
 		isChanged, err := alterDefinition(table.Definition, command)
 		if err != nil {

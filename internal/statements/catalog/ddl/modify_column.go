@@ -33,7 +33,7 @@ func (p *planner) checkCommandKind(command sql.AlterCommand, commands []sql.Alte
 	}
 	readsColumn := func(other sql.AlterCommand) bool {
 		name := cmp.Or(command.NewName, command.Column.Name)
-		return other.Kind == sql.AddColumn && other.Column.Default != nil && MentionsColumn(name, sql.FormatExpression(other.Column.Default))
+		return other.Kind == sql.AddColumn && other.Column.Default != nil && other.Column.DefaultKind != schema.AliasKind && MentionsColumn(name, sql.FormatExpression(other.Column.Default))
 	}
 	if slices.ContainsFunc(commands, readsColumn) {
 		return errcode.New(errcode.NotImplemented, "%s together with an ADD COLUMN whose default reads that column is not supported; use two statements", command.Kind)
@@ -54,12 +54,12 @@ func findKeyUser(table *schema.Table, target schema.Column) string {
 	return ""
 }
 
-// renameColumn leaves the EndVersion of the former name to finishColumnChanges.
-func renameColumn(table *schema.Table, target *schema.Column, command sql.AlterCommand) error {
+// renameReferences checks the new name of target, and puts it into the stored expressions.
+func renameReferences(table *schema.Table, target schema.Column, command sql.AlterCommand) error {
 	oldName, newName := target.Name, command.NewName
 	getPrefix := func(name string) string { return name[:strings.LastIndexByte(name, '.')+1] }
-	switch user := findKeyUser(table, *target); {
-	case slices.ContainsFunc(table.Columns, func(c schema.Column) bool { return c.Name == newName }):
+	switch user := findKeyUser(table, target); {
+	case slices.ContainsFunc(table.Columns, func(c schema.Column) bool { return c.Name == newName }) || table.FindAlias(newName) >= 0:
 		return errcode.New(errcode.DuplicateColumn, "column %.255q already exists", newName)
 	case user != "":
 		return newColumnChangeError(command, "%s uses the column", user)
@@ -76,16 +76,31 @@ func renameColumn(table *schema.Table, target *schema.Column, command sql.AlterC
 	for index := range table.Columns {
 		texts = append(texts, &table.Columns[index].Expression)
 	}
+	for index := range table.Aliases {
+		texts = append(texts, &table.Aliases[index].Expression)
+	}
+	for index := range table.Indexes {
+		texts = append(texts, &table.Indexes[index].Expression)
+	}
 	for _, text := range texts {
 		var isCaptured bool
 		if *text, isCaptured = sql.RenameColumns(*text, func(name string) (string, bool) {
 			if name == oldName {
 				return newName, true
 			}
-			return name, table.FindColumn(name) != nil
+			return name, table.FindColumn(name) != nil || table.FindAlias(name) >= 0
 		}); isCaptured {
 			return newColumnChangeError(command, "a lambda that reads the column has a parameter %.255q", newName)
 		}
+	}
+	return validateName("column", newName)
+}
+
+// renameColumn leaves the EndVersion of the former name to finishColumnChanges.
+func renameColumn(table *schema.Table, target *schema.Column, command sql.AlterCommand) error {
+	oldName, newName := target.Name, command.NewName
+	if err := renameReferences(table, *target, command); err != nil {
+		return err
 	}
 	// The values of a column are hashed as those of the dropped ones with its name, and that hash must not change.
 	dropped := slices.DeleteFunc(slices.Clone(table.Deduplication.DroppedColumns), func(c schema.Column) bool { return c.Name == newName })
@@ -96,7 +111,7 @@ func renameColumn(table *schema.Table, target *schema.Column, command sql.AlterC
 	}
 	table.Deduplication.DroppedColumns, table.Deduplication.HasRedefinedColumns = dropped, true
 	target.Name, table.FormerNames = newName, append(slices.Clip(table.FormerNames), schema.FormerName{Name: oldName, ID: target.ID})
-	return validateName("column", newName)
+	return nil
 }
 
 // modifyColumn reports whether anything changed.
@@ -114,7 +129,9 @@ func modifyColumn(table *schema.Table, target *schema.Column, command sql.AlterC
 	}
 	hasNewType, hasNewDefault := !modified.Type.Equal(target.Type), modified.Expression != target.Expression
 	switch {
-	case (command.First || command.After != "") && !hasPosition(ListVisibleColumns(table), target.ID, command):
+	case modified.DefaultKind == schema.AliasKind:
+		return false, errcode.New(errcode.NotImplemented, "MODIFY COLUMN cannot make the stored column %q an ALIAS; drop it and add the alias", target.Name)
+	case (command.First || command.After != "") && !hasPosition(ListDeclaredColumns(table), target.ID, command):
 		return false, errcode.New(errcode.NotImplemented, "MODIFY COLUMN cannot move column %q, because inserts without column names would get another meaning", target.Name)
 	case (modified.DefaultKind == schema.Materialized) != (target.DefaultKind == schema.Materialized):
 		return false, errcode.New(errcode.NotImplemented, "MODIFY COLUMN cannot change whether column %q is MATERIALIZED, because inserts without column names would get another meaning", target.Name)
@@ -125,6 +142,9 @@ func modifyColumn(table *schema.Table, target *schema.Column, command sql.AlterC
 		isChanged := modified.Comment != target.Comment || modified.Codec != target.Codec
 		*target = modified
 		return isChanged, nil
+	}
+	if err := refuseAliasInputs(table, "column "+sql.QuoteName(target.Name), modified.Expression); err != nil {
+		return false, err
 	}
 	previous := *table
 	previous.Columns = slices.Clone(table.Columns)

@@ -306,6 +306,9 @@ func (p *planner) createTable(statement *sql.CreateTable) error {
 	if statement.Projections != nil && statement.Engine != nil && !isStoredEngine(statement.Engine.Name) {
 		return errcode.New(errcode.NotImplemented, "a projection is not supported for the engine %.100s", statement.Engine.Name)
 	}
+	if (statement.Indexes != nil || statement.SampleBy != nil) && statement.Engine != nil && !isStoredEngine(statement.Engine.Name) {
+		return errcode.New(errcode.NotImplemented, "a skip index or SAMPLE BY is not supported for the engine %.100s", statement.Engine.Name)
+	}
 	if statement.Engine != nil && statement.Engine.Name == "Distributed" {
 		return p.createDistributedTable(name, statement, source)
 	}
@@ -325,7 +328,7 @@ func (p *planner) createTable(statement *sql.CreateTable) error {
 	definition.UUID, definition.Database, definition.Name, definition.ShardCount = p.UUID, name.Database, name.Name, p.ShardCount
 	definition.Deduplication.DigestKeyID = schema.ComputeDigestKeyID(schema.DeriveDigestKey(p.state.DigestKey))
 	p.recordFunctionVersions(definition, &schema.Table{}, true)
-	if err := cmp.Or(validateTable(definition, &schema.Table{}), p.checkRowExpiry(definition), p.requireKnownFunctions(definition), p.checkCollapsing(definition, &schema.Table{}), p.checkProjections(definition)); err != nil {
+	if err := cmp.Or(p.checkDeclarations(definition, &schema.Table{}), validateTable(definition, &schema.Table{}), p.checkRowExpiry(definition), p.requireKnownFunctions(definition), p.checkCollapsing(definition, &schema.Table{}), p.checkProjections(definition)); err != nil {
 		return err
 	}
 	table := &Table{Definition: definition, PassedFenceVersion: 1}
@@ -429,13 +432,13 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 	hasSameColumns := slices.EqualFunc(table.Definition.Columns, definition.Columns, hasSameMeaning)
 	table.Definition = &definition
 	p.putTable(table)
-	if !hasSameColumns || !hasSameWindow(&definition, stored) {
+	if !hasSameColumns || !hasSameAliases(&definition, stored) || !hasSameWindow(&definition, stored) {
 		definition.FenceVersion = definition.Version
 	}
 	if err := cmp.Or(finishColumnChanges(&definition, stored, table.PassedFenceVersion), recordDroppedDefaults(&definition, stored, table.PassedFenceVersion)); err != nil {
 		return err
 	}
-	err = cmp.Or(validateTable(&definition, stored), p.requireKnownFunctions(&definition), p.checkCollapsing(&definition, stored), p.checkProjections(&definition), p.checkDependentViews(&definition))
+	err = cmp.Or(p.checkDeclarations(&definition, stored), validateTable(&definition, stored), p.requireKnownFunctions(&definition), p.checkCollapsing(&definition, stored), p.checkProjections(&definition), p.checkDependentViews(&definition))
 	if err != nil {
 		return err
 	}
@@ -443,14 +446,16 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 }
 
 func (p *planner) describeCommand(altered *schema.Table, command sql.AlterCommand) {
-	argument := cmp.Or(command.Column.Name, command.Projection.Name)
+	argument := cmp.Or(command.Column.Name, command.Projection.Name, command.Index.Name)
 	switch command.Kind {
 	case sql.ModifyTTL:
 		argument = altered.TTL
+	case sql.ModifySampleBy:
+		argument = altered.SampleBy
 	case sql.RenameColumn:
 		argument += " TO " + command.NewName
 	case sql.ModifyColumn:
-		argument = formatColumn(*altered.FindColumn(argument))
+		argument = formatColumn(*findDeclaredColumn(altered, argument))
 	case sql.ModifySetting, sql.ResetSetting:
 		argument = strings.Join(column.MapSlice(command.Settings, func(s sql.Setting) string { return strings.TrimSuffix(s.Name+" = "+s.Value, " = ") }), ", ")
 	}

@@ -51,10 +51,10 @@ func GetEngineName(table *schema.Table) string {
 // FormatCreateTable returns the statement that creates table, as ClickHouse prints it.
 func FormatCreateTable(table *schema.Table, oneLine bool) string {
 	var definitions []string
-	for _, c := range ListVisibleColumns(table) {
+	for _, c := range ListDeclaredColumns(table) {
 		definitions = append(definitions, formatColumn(c))
 	}
-	definitions = append(definitions, column.MapSlice(table.Projections, formatProjection)...)
+	definitions = slices.Concat(definitions, column.MapSlice(table.Indexes, formatIndex), column.MapSlice(table.Projections, formatProjection))
 	separator, columns := "\n", "(\n    "+strings.Join(definitions, ",\n    ")+"\n)"
 	if oneLine {
 		separator, columns = " ", "("+strings.Join(definitions, ", ")+")"
@@ -114,12 +114,14 @@ func FormatCodec(c schema.Column) string {
 }
 
 // FormatPrimaryKey returns the comma-separated elements of the primary key, which defaults to the sort key.
-func FormatPrimaryKey(table *schema.Table) string {
+func FormatPrimaryKey(table *schema.Table) string { return strings.Join(listPrimaryKey(table), ", ") }
+
+func listPrimaryKey(table *schema.Table) []string {
 	elements := ListSortKey(table)
 	if declared, err := sql.ParseExpression(table.PrimaryKey); err == nil {
 		elements = elements[:min(len(elements), len(sql.GetTupleElements(declared)))]
 	}
-	return strings.Join(elements, ", ")
+	return elements
 }
 
 // FormatEngine returns the engine of table and its clauses, joined by separator.
@@ -145,7 +147,7 @@ func FormatEngine(table *schema.Table, separator string) string {
 	text := table.GetEngine()
 	for _, clause := range [][2]string{
 		{"PARTITION BY", FormatKey(column.MapSlice(table.PartitionBy, formatStored))}, {"PRIMARY KEY", table.PrimaryKey}, {"ORDER BY", orderBy},
-		{"TTL", formatStored(table.TTL)}, {"SETTINGS", strings.Join(assignments, ", ")},
+		{"SAMPLE BY", table.SampleBy}, {"TTL", formatStored(table.TTL)}, {"SETTINGS", strings.Join(assignments, ", ")},
 	} {
 		if clause[1] != "" {
 			text += separator + clause[0] + " " + clause[1]

@@ -255,7 +255,7 @@ func (s *State) Describe(table *Table) *schema.Table {
 		return table.Definition
 	}
 	described := *table.Definition
-	described.Columns = target.Columns
+	described.Columns, described.Aliases = target.Columns, target.Aliases
 	return &described
 }
 

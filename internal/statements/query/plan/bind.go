@@ -19,7 +19,9 @@ type scopeColumn struct {
 	column string // The unique name.
 	// array is the unique name from before ARRAY JOIN replaced the column with its elements. table.* selects it.
 	array string
-	// notInAsterisk is set for a MATERIALIZED column and for an alias of ARRAY JOIN.
+	// alias is set in place of column for an ALIAS column that no step computes.
+	alias *schema.Column
+	// notInAsterisk is set for a MATERIALIZED or ALIAS column and for an alias of ARRAY JOIN.
 	notInAsterisk bool
 	// isMerged says that a key of USING stands for the column in an unqualified asterisk.
 	isMerged bool
@@ -37,6 +39,10 @@ type scopeTable struct {
 	name    sql.TableName
 	isFinal bool          // FINAL has not been applied yet.
 	stored  *schema.Table // Nil for another source.
+	aliases []schema.Alias
+	// refusesAliases is set in a stored query, whose results would not follow a changed alias.
+	refusesAliases bool
+	columns        []scopeColumn // The inputs of aliases.
 }
 
 // hasQualifier reports whether qualifier names t. The name of a table with an alias is not valid if it is the alias
@@ -223,6 +229,13 @@ func (b *binder) bindIdentifier(parts []string) (bound, error) {
 	if isFound || err != nil {
 		return result, err
 	}
+	if fields := b.listNestedFields(parts); fields != nil {
+		value, err := b.bindNested(fields)
+		return bound{value: value, label: sql.NewIdentifier(parts[len(parts)-1])}, err
+	}
+	if err := b.checkRefusedAlias(parts[len(parts)-1]); err != nil {
+		return bound{}, err
+	}
 	name := strings.Join(parts, ".")
 	if b.aliases[name] != nil {
 		return bound{}, errcode.New(errcode.UnknownIdentifier, "unknown column %s in the definition of the alias with that name", name)
@@ -244,10 +257,11 @@ func (b *binder) findIdentifier(parts []string) (result bound, isFound bool, err
 	}
 	if index := b.findColumn(parts); index >= 0 {
 		found := b.columns[index]
-		if len(parts) == 1 {
-			return bound{value: b.nodes.getIdentifier(found.column), label: sql.NewIdentifier(parts...)}, true, nil
+		value, err := b.bindColumnValue(found)
+		if strings.Join(parts, ".") == found.name || err != nil {
+			return bound{value: value, label: sql.NewIdentifier(parts...)}, true, err
 		}
-		result = b.bindColumn(found, found.array != "" || found.isOuterKey)
+		result = bound{value: value, label: b.bindColumn(found, found.array != "" || found.isOuterKey).label}
 		for split := 1; split < min(len(parts), 3); split++ {
 			if label := result.label.(*sql.Identifier); len(label.Parts) == 2 && strings.Join(parts[split:], ".") == found.name {
 				label.Parts[0] = parts[split-1] // The name of a table stays, also if that has an alias.

@@ -143,6 +143,7 @@ func (b *binder) analyzeTable(table *scopeTable, scope Scope) (*Pipeline, []scop
 	if !b.options.ReadsInsertedRows {
 		table.stored = stored
 	}
+	table.aliases, table.refusesAliases = stored.Aliases, b.options.ReadsInsertedRows
 	planned := newTable(table.name, stored)
 	return b.newSource(Source{Table: planned, Scope: scope}, table, stored.Columns)
 }
@@ -174,6 +175,10 @@ func (b *binder) newSource(source Source, table *scopeTable, definitions []schem
 			return nil, nil, err
 		}
 		table.isFinal = false
+	}
+	columns, err := b.addAliasColumns(pipeline, table, columns)
+	if err != nil {
+		return nil, nil, err
 	}
 	return pipeline, columns, b.addTableFilter(pipeline, table, columns)
 }

@@ -14,6 +14,7 @@ import (
 // addArrayJoin makes the elements visible under their alias, or else instead of the column that holds the array.
 func (s *selectAnalyzer) addArrayJoin(clause sql.Join) error {
 	var arrays []sql.Expression
+	clause.Arrays = s.expandNestedArrays(clause.Arrays)
 	aliases := make([]string, len(clause.Arrays))
 	for index, e := range clause.Arrays {
 		if definition, ok := e.(*sql.Alias); ok {

@@ -151,6 +151,7 @@ func (b *binder) analyzeViewSource(table *scopeTable) (*Pipeline, []scopeColumn,
 	if !slices.ContainsFunc(stored.Rollups, hasSameBoundary) {
 		return nil, nil, errcode.New(errcode.MetadataMismatch, "a materialized view of %s has changed while the query was planned; retry the query", name)
 	}
+	table.aliases, table.refusesAliases = stored.Aliases, true
 	planned := newTable(name, stored)
 	return b.newSource(Source{Table: planned, Scope: d.scope, Inserts: &d.inserts}, table, stored.Columns)
 }

@@ -28,7 +28,7 @@ func AnalyzeRowCondition(ctx context.Context, table *schema.Table, where sql.Exp
 		binder: binder{analyzer: a, with: &withScope{settings: options.Settings}, aliases: map[string]*alias{}, subqueries: map[subqueryKey]subqueryResult{}},
 		query:  query, computed: map[sql.Expression]string{},
 	}
-	scope := &scopeTable{name: sql.TableName{Database: table.Database, Name: table.Name}}
+	scope := &scopeTable{name: sql.TableName{Database: table.Database, Name: table.Name}, aliases: table.Aliases}
 	var err error
 	if err = s.registerAliases(); err == nil {
 		s.pipeline, s.columns, err = s.newSource(Source{}, scope, table.Columns)

@@ -46,7 +46,7 @@ func (s *scanner) compileConditions() error {
 			return err
 		}
 		c.describe = sync.OnceValue(func() string { return s.describeCondition(&c) })
-		s.conditions = append(s.conditions, c)
+		s.conditions, s.probes = append(s.conditions, c), append(s.probes, s.listProbes(operand)...)
 	}
 	slices.SortStableFunc(s.conditions, func(a, b condition) int { return compareTrueFirst(a.isSimple, b.isSimple) })
 	// Tables are usually partitioned by time, and a partition that one condition excludes needs no statistics

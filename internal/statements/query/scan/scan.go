@@ -72,7 +72,8 @@ type Request struct {
 	// LaterSteps, which are optional and begin with Steps, are the only consumer of Output. The scan then omits the content of strings that they only measure.
 	LaterSteps []plan.Step
 	// Units is optional. It needs a Snapshot without SelectInserts, and a consumer that does not depend on the order of the rows.
-	Units UnitHandler
+	Units          UnitHandler
+	IgnoresIndexes bool // The scan reads no bloom filters.
 }
 
 // scanner is the state that the workers of a scan share.
@@ -84,6 +85,7 @@ type scanner struct {
 	defaults   schema.Defaults
 	conditions []condition
 	pruneOrder []int // Indexes of conditions.
+	probes     []probe
 	output     []columnRead
 
 	partitionKeyColumns []schema.ColumnID

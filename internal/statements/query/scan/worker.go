@@ -138,6 +138,9 @@ func (w *worker) splitSegment(t task) error {
 		return err
 	}
 	selected, err := w.selectGranules(segment, t.undecided)
+	if err == nil {
+		selected, err = w.applyProbes(segment, selected)
+	}
 	if len(selected) == 0 {
 		return err
 	}

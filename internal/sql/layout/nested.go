@@ -1,0 +1,65 @@
+package layout
+
+import (
+	"strings"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql/expr/graph"
+)
+
+// listNestedSiblings returns, by column index, the indexes of all arrays of its Nested structure. It is nil for a table without one.
+func listNestedSiblings(table *schema.Table) (siblings [][]int) {
+	structures := map[string][]int{}
+	for index, c := range table.Columns {
+		if name, _, _ := strings.Cut(c.Name, "."); c.IsNested {
+			structures[name] = append(structures[name], index)
+		}
+	}
+	for _, indexes := range structures {
+		if siblings == nil {
+			siblings = make([][]int, len(table.Columns))
+		}
+		for _, index := range indexes {
+			siblings[index] = indexes
+		}
+	}
+	return siblings
+}
+
+// findSuppliedSibling returns the array whose sizes the omitted column at index takes, or nil.
+func (l *Layout) findSuppliedSibling(index int, supplied []column.Vector) *column.Array {
+	if l.nestedSiblings == nil || supplied[index] != nil || l.defaults[index] != nil {
+		return nil
+	}
+	for _, sibling := range l.nestedSiblings[index] {
+		if array, isArray := supplied[sibling].(*column.Array); isArray {
+			return array
+		}
+	}
+	return nil
+}
+
+// newSiblingDefaults returns arrays of the type t with the sizes of sibling, and default elements.
+func newSiblingDefaults(t *column.Type, sibling *column.Array) column.Vector {
+	offsets := column.MapSlice(sibling.Offsets, func(offset uint32) uint32 { return offset - sibling.Offsets[0] })
+	return &column.Array{Offsets: offsets, Elements: graph.NewDefaults(t.ElementType(), int(offsets[sibling.Len()]))}
+}
+
+// CheckNestedSizes fails if the arrays of a Nested structure have different sizes in a row of block, which is complete.
+func (l *Layout) CheckNestedSizes(block *column.Block) error {
+	for index, siblings := range l.nestedSiblings {
+		if siblings == nil || siblings[0] == index {
+			continue
+		}
+		first, other := block.Vectors[siblings[0]].(*column.Array).Offsets, block.Vectors[index].(*column.Array).Offsets
+		for row := range block.RowCount {
+			if firstSize, otherSize := first[row+1]-first[row], other[row+1]-other[row]; firstSize != otherSize {
+				return errcode.New(errcode.SizesOfArraysDontMatch, "the arrays %s and %s of one Nested structure have %d and %d elements in the same row",
+					l.fields[siblings[0]].Name, l.fields[index].Name, firstSize, otherSize)
+			}
+		}
+	}
+	return nil
+}

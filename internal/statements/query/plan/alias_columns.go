@@ -1,0 +1,111 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql"
+)
+
+// addAliasColumns returns columns with the ALIAS columns of table. Without a join, each use is replaced by the expression, so that
+// a condition on it reaches the scan. A join gets them as columns, because it gives an unmatched row the default of their type.
+func (b *binder) addAliasColumns(pipeline *Pipeline, table *scopeTable, columns []scopeColumn) ([]scopeColumn, error) {
+	if table.refusesAliases || len(table.aliases) == 0 {
+		return columns, nil
+	}
+	storedCount := len(columns)
+	for index, alias := range table.aliases {
+		columns = append(columns, scopeColumn{table: table, name: alias.Name, alias: &table.aliases[index].Column, notInAsterisk: true})
+	}
+	if table.columns = slices.Clone(columns); len(b.sources) <= 1 {
+		return columns, nil
+	}
+	values := make([]sql.Expression, len(table.aliases))
+	for index := range values {
+		var err error
+		if values[index], err = b.bindColumnValue(columns[storedCount+index]); err != nil {
+			return nil, err
+		}
+	}
+	names, err := b.addColumns(pipeline, values...)
+	for index, name := range names {
+		columns[storedCount+index].column, columns[storedCount+index].alias = name, nil
+	}
+	return columns, err
+}
+
+// bindColumnValue returns the identifier of a column, or the expression of an alias with its declared type.
+func (b *binder) bindColumnValue(found scopeColumn) (sql.Expression, error) {
+	if found.alias == nil {
+		return b.nodes.getIdentifier(found.column), nil
+	}
+	value, err := b.bindStoredExpression(found.alias.Expression, found.table.columns)
+	if err != nil {
+		return nil, err
+	}
+	types, err := b.getTypes(value)
+	if err != nil || types[0].Equal(found.alias.Type) {
+		return value, err
+	}
+	return b.internCast(value, found.alias.Type)
+}
+
+func (b *binder) internCast(value sql.Expression, t *column.Type) (sql.Expression, error) {
+	return b.internCall(sql.NewCall("CAST", value, b.nodes.getLiteral(&sql.Literal{Value: t.String()})))
+}
+
+// checkRefusedAlias fails if name is an ALIAS column of a table whose query is stored.
+func (b *binder) checkRefusedAlias(name string) error {
+	for _, table := range b.tables {
+		if table.refusesAliases && slices.ContainsFunc(table.aliases, func(alias schema.Alias) bool { return alias.Name == name }) {
+			return errcode.New(errcode.NotImplemented, "the ALIAS column %s is not supported in a materialized view or a projection; repeat its expression", name)
+		}
+	}
+	return nil
+}
+
+// listNestedFields returns the arrays of the Nested structure that parts names, with the names of the fields.
+func (b *binder) listNestedFields(parts []string) (fields []scopeColumn) {
+	for _, c := range b.columns {
+		name, isField := strings.CutPrefix(c.name, parts[len(parts)-1]+".")
+		if isField && c.alias == nil && b.hasQualifier(c.table, parts[:len(parts)-1]) && b.types[c.column].Kind == column.KindArray && (fields == nil || fields[0].table == c.table) {
+			fields = append(fields, scopeColumn{table: c.table, name: name, column: c.column})
+		}
+	}
+	return fields
+}
+
+// bindNested returns the fields of a Nested structure as one array of tuples.
+func (b *binder) bindNested(fields []scopeColumn) (sql.Expression, error) {
+	tuple, zip := &column.Type{Kind: column.KindTuple}, sql.NewCall("arrayZip")
+	for _, field := range fields {
+		tuple.Elements, tuple.FieldNames = append(tuple.Elements, b.types[field.column].ElementType()), append(tuple.FieldNames, field.name)
+		zip.Arguments = append(zip.Arguments, b.nodes.getIdentifier(field.column))
+	}
+	value, err := b.internCall(zip)
+	if err != nil {
+		return nil, err
+	}
+	return b.internCast(value, &column.Type{Kind: column.KindArray, Elements: []*column.Type{tuple}})
+}
+
+// expandNestedArrays replaces each name of a Nested structure among the arrays of ARRAY JOIN by those of its fields.
+func (b *binder) expandNestedArrays(arrays []sql.Expression) (expanded []sql.Expression) {
+	for _, e := range arrays {
+		var fields []scopeColumn
+		name, isName := e.(*sql.Identifier)
+		if isName && b.findColumn(name.Parts) < 0 && !b.isVisibleAlias(name.Parts[0]) {
+			fields = b.listNestedFields(name.Parts)
+		}
+		if fields == nil {
+			expanded = append(expanded, e)
+		}
+		for _, field := range fields {
+			expanded = append(expanded, sql.NewIdentifier(append(slices.Clip(name.Parts), field.name)...))
+		}
+	}
+	return expanded
+}
