@@ -272,7 +272,7 @@ var errorCases = []struct {
 	{"CREATE MATERIALIZED VIEW v AS SELECT 1", errcode.SyntaxError, "TO or ENGINE"},
 	{"CREATE MATERIALIZED VIEW v TO t ENGINE = MergeTree AS SELECT 1", errcode.SyntaxError, "a view with TO"},
 	{"CREATE MATERIALIZED VIEW v REFRESH EVERY 1 HOUR TO t AS SELECT 1", errcode.NotImplemented, "REFRESH"},
-	{"CREATE TABLE t (a UInt8, INDEX i a TYPE minmax)", errcode.NotImplemented, "INDEX"},
+	{"CREATE TABLE t (a UInt8, CONSTRAINT c CHECK a > 0)", errcode.NotImplemented, "CONSTRAINT"},
 	{"SYSTEM FLUSH DISTRIBUTED t", errcode.NotImplemented, "SYSTEM FLUSH DISTRIBUTED"},
 }
 

@@ -14,6 +14,7 @@ func TestDeclarations(t *testing.T) {
 	s.runSubtest("Distributed", checkDistributedDeclarations)
 	s.runSubtest("bloom filters", checkBloomFilters)
 	s.runSubtest("MATERIALIZE INDEX", checkMaterializedIndex)
+	s.runSubtest("view of traces", checkTraceView)
 }
 
 func checkShownDeclarations(s *session) {
@@ -124,4 +125,17 @@ func checkMaterializedIndex(s *session) {
 	s.expectSkipping("indexed", false, "wide = 60000")
 	s.run("ALTER TABLE indexed MATERIALIZE INDEX i IN PARTITION tuple()", "DELETE FROM indexed WHERE wide = 60001")
 	s.expectSkipping("indexed", true, "wide IN (60000, 60001)")
+}
+
+// checkTraceView has the shape of the definitions of the OpenTelemetry exporter.
+func checkTraceView(s *session) {
+	s.run(`CREATE TABLE spans (time DateTime64(9), trace String, labels Map(LowCardinality(String), String), events Nested(name String, labels Map(String, String)) CODEC(ZSTD(1)),
+		INDEX a trace TYPE bloom_filter(0.001) GRANULARITY 1, INDEX b lower(trace) TYPE tokenbf_v1(32768, 3, 0) GRANULARITY 8, INDEX c mapKeys(labels) TYPE text(tokenizer = 'array'))
+		ENGINE = MergeTree PARTITION BY toDate(time) ORDER BY toDateTime(time)`,
+		"CREATE TABLE traces (trace String, start DateTime, end DateTime, INDEX a trace TYPE bloom_filter) ENGINE = MergeTree PARTITION BY toDate(start) ORDER BY (trace, start)",
+		"CREATE MATERIALIZED VIEW trace_view TO traces AS SELECT trace, min(time) AS start, max(time) AS end FROM spans WHERE trace != '' GROUP BY trace")
+	for _, seconds := range []string{"1800000005.9", "1800000001.5", "1800000003.5"} {
+		s.run("INSERT INTO spans (time, trace, events.name, events.labels) SELECT toDateTime64(" + seconds + ", 9), 't', ['e'], [map('k', 'v')]")
+	}
+	s.expectResult("SELECT toUInt32(min(start)), toUInt32(max(end)) FROM traces WHERE trace = 't'", "1800000001 1800000005")
 }

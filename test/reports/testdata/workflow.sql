@@ -158,3 +158,45 @@ SELECT event_id FROM lifecycle.events ORDER BY event_id;
 -- expected:
 --   2
 DROP DATABASE lifecycle;
+
+-- section: fraud_correction
+-- Traffic is flagged days later. A recomputed day replaces the old one.
+CREATE DATABASE fraud;
+CREATE TABLE fraud.events (day Date, publisher_id UInt32, cost_micros Int64) ENGINE = MergeTree PARTITION BY day ORDER BY publisher_id;
+INSERT INTO fraud.events SELECT toDate('2027-03-01') + number % 2, number % 5, 1000 FROM numbers(100);
+CREATE TABLE fraud.corrected AS fraud.events;
+INSERT INTO fraud.corrected SELECT day, publisher_id, if(publisher_id = 4, 250, cost_micros) FROM fraud.events WHERE day = '2027-03-02';
+ALTER TABLE fraud.events REPLACE PARTITION '2027-03-02' FROM fraud.corrected;
+SELECT toYYYYMMDD(day) AS id, count(), sum(cost_micros) FROM fraud.events GROUP BY id ORDER BY id;
+-- expected:
+--   20270301	50	50000
+--   20270302	50	42500
+DROP DATABASE fraud;
+
+-- section: schema_migration
+DROP DATABASE IF EXISTS migration;
+CREATE DATABASE migration;
+CREATE TABLE migration.conversions (day Date, campaign_id UInt32, kind Enum8('purchase' = 1), quantity UInt8, device String)
+ENGINE = MergeTree PARTITION BY toYYYYMM(day) ORDER BY day;
+INSERT INTO migration.conversions VALUES ('2027-03-01', 7, 'purchase', 200, 'tv');
+ALTER TABLE migration.conversions MODIFY COLUMN kind Enum8('purchase' = 1, 'lead' = 2);
+ALTER TABLE migration.conversions MODIFY COLUMN quantity UInt32;
+ALTER TABLE migration.conversions RENAME COLUMN device TO device_type;
+ALTER TABLE migration.conversions MODIFY COLUMN device_type DEFAULT 'other';
+ALTER TABLE migration.conversions ADD INDEX campaign_index campaign_id TYPE bloom_filter GRANULARITY 4;
+ALTER TABLE migration.conversions MODIFY SETTING non_replicated_deduplication_window = 50;
+INSERT INTO migration.conversions (day, campaign_id, kind, quantity) VALUES ('2027-03-02', 8, 'lead', 70000);
+SELECT kind, quantity, device_type FROM migration.conversions ORDER BY day;
+-- expected:
+--   purchase	200	tv
+--   lead	70000	other
+-- Another sort key, or more shards, needs a new table under the old name.
+CREATE TABLE migration.conversions_new AS migration.conversions ENGINE = MergeTree PARTITION BY toYYYYMM(day) ORDER BY (campaign_id, day);
+INSERT INTO migration.conversions_new SELECT * FROM migration.conversions;
+EXCHANGE TABLES migration.conversions AND migration.conversions_new;
+RENAME TABLE migration.conversions_new TO migration.conversions_old;
+SELECT name, sorting_key FROM system.tables WHERE database = 'migration' ORDER BY name;
+-- expected:
+--   conversions	campaign_id, day
+--   conversions_old	day
+DROP DATABASE migration;

@@ -57,8 +57,13 @@ func (b *binder) internCast(value sql.Expression, t *column.Type) (sql.Expressio
 	return b.internCall(sql.NewCall("CAST", value, b.nodes.getLiteral(&sql.Literal{Value: t.String()})))
 }
 
-// checkRefusedAlias fails if name is an ALIAS column of a table whose query is stored.
-func (b *binder) checkRefusedAlias(name string) error {
+var virtualColumnNames = strings.Fields("_part _part_index _part_offset _partition_id _partition_value _sample_factor _shard_num _database _table")
+
+// checkRefusedColumn fails if name is a virtual column of ClickHouse, or an ALIAS column of a table whose query is stored.
+func (b *binder) checkRefusedColumn(name string) error {
+	if slices.Contains(virtualColumnNames, name) {
+		return errcode.New(errcode.UnknownIdentifier, "the virtual column %s is not supported", name)
+	}
 	for _, table := range b.tables {
 		if table.refusesAliases && slices.ContainsFunc(table.aliases, func(alias schema.Alias) bool { return alias.Name == name }) {
 			return errcode.New(errcode.NotImplemented, "the ALIAS column %s is not supported in a materialized view or a projection; repeat its expression", name)

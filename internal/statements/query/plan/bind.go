@@ -233,7 +233,7 @@ func (b *binder) bindIdentifier(parts []string) (bound, error) {
 		value, err := b.bindNested(fields)
 		return bound{value: value, label: sql.NewIdentifier(parts[len(parts)-1])}, err
 	}
-	if err := b.checkRefusedAlias(parts[len(parts)-1]); err != nil {
+	if err := b.checkRefusedColumn(parts[len(parts)-1]); err != nil {
 		return bound{}, err
 	}
 	name := strings.Join(parts, ".")
