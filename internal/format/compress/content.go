@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"unsafe"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/pierrec/lz4/v4"
@@ -57,6 +58,9 @@ func (r *contentReader) openDecoder() (err error) {
 	}
 	switch r.encoding {
 	case "gzip", "x-gzip", "deflate":
+		if err := r.window.growTo(int64(unsafe.Sizeof(inflater{}))); err != nil {
+			return err
+		}
 		streams := deflateStreamsPool.Get().(*deflateStreams)
 		streams.isGzip = r.encoding != "deflate"
 		r.decoder, err = streams, streams.openStream(r.source)

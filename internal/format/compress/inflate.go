@@ -16,7 +16,7 @@ const (
 	maxMatchBytes = 258
 	// outputMarginBytes holds the longest match, and the rest of a vector.
 	outputMarginBytes  = maxMatchBytes + 32
-	inflateWindowBytes = historyBytes + 128<<10
+	inflateWindowBytes = historyBytes + 64<<10
 )
 
 var (
@@ -86,7 +86,7 @@ func (f *inflater) Read(destination []byte) (int, error) {
 
 // fillWindow decodes the buffered input. It waits for more only if that has given no output.
 func (f *inflater) fillWindow() (err error) {
-	if f.written > len(f.window)-historyBytes {
+	if f.written > len(f.window)-outputMarginBytes {
 		f.written = copy(f.window[:], f.window[f.written-historyBytes:f.written])
 		f.readOffset = f.written
 	}
