@@ -11,6 +11,7 @@ connections of each second, on 72 and 180 local processes, showed what such an i
 | Connections of a small insert | 4: a session to each replica for the discovery, and the forward's stream | 1 |
 | Connections of an attempt that an outage refuses | 3 | 1 |
 | Further ones if a forward takes 300 ms | 3 streams for a second attempt, which did the work twice | The delay is 1 s at 333 shards. |
+| Connections of `SYSTEM SYNC REPLICA` or a read of one replica, which ask the 16 shards that can queue for theirs | 48 | 16 |
 | Rounds of an insert that waits 5 s for a leader | 250, of three calls each | 19 at 333 shards, most of one call |
 | Keepalive probes of a node | One for each connection every 5 s, from both ends | Every 42 s at 333 shards |
 
@@ -25,10 +26,11 @@ Both runs had the thresholds of 333 shards.
 | No discovery: forward to the preferred leader | Rejected. In an outage the forward waits, so the client would get an unknown outcome in place of code 242. |
 | Ask one replica, and the others if it knows no leader | Rejected. In an outage none knows one, and that is when the attempts are most frequent. |
 | Streams inside the session, with flow control | Not built. A forward needs one connection either way, and staging three. |
-| **One replica asks the other two, on a stream that the insert then uses** | Chosen, above 48 shards. A smaller cluster soon has all sessions, and asks directly as before. |
+| **One replica asks the other two, on the connection that the next request uses** | Chosen, above 48 shards. A smaller cluster soon has all sessions, and asks directly as before. |
 
 The caller asks directly if the delegate fails, is silent for 1 s, or has reached no other replica. **Cost:** a frozen delegate delays a node's discovery by that second until it is suspected.
 A first version waited 500 ms. On starved processes a handshake takes longer, so it opened four connections in place of three.
+It also always used a stream, so a request on a session needed two. The drill's `SYSTEM SYNC REPLICA` showed that: every node sends it as soon as its shard is restored, and 180 nodes opened 7,500 connections in 4 s.
 
 ## The handshake
 
@@ -46,7 +48,7 @@ would weaken the protection of recorded traffic, so it stays.
 
 | Finding | Change |
 | --- | --- |
-| After `CREATE TABLE`, all 15 voters took over from the statement's node within 2 s, and each connected to every shard. | The delay grows by 15 ms for each shard. |
+| If `CREATE TABLE` takes over 2 s, all 15 voters take over from its node, and each connects to every shard. Found by reading. | The delay grows by 15 ms for each shard. |
 | The preload of 30,000 footers takes 0.22 CPU-seconds on a restarted node, more than its start (0.12) or the file check of a restore (0.02 to 0.06). | It pauses while the process waits for CPU time. |
 | The scrub verifies 128 small files a second, for four minutes with 30,000 parts. | Four a second while the process waits for CPU time |
 | `drill setup` ran 80 statements one after another, and each waits for the slowest shard. | 16 overlap. A relay of notifications serves the entries that its group then lacks. |

@@ -132,6 +132,18 @@ func (c *Client) IsSuspected(nodeName string) bool {
 	return failureTime != nil && time.Since(*failureTime) < suspicionDuration
 }
 
+func (c *Client) findConnections(nodeName string) (hasSession, hasIdleStream bool) {
+	node, isKnown := c.getNodes()[nodeName]
+	if !isKnown {
+		return false, false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	node.sessionMutex.Lock()
+	defer node.sessionMutex.Unlock()
+	return node.session != nil, len(node.idle) > 0
+}
+
 // findNode fails if a call to nodeName cannot start.
 func (c *Client) findNode(ctx context.Context, nodeName string) (*nodeState, error) {
 	node, ok := c.getNodes()[nodeName]

@@ -105,6 +105,19 @@ func (m Method[Request, Response]) Call(ctx context.Context, client *Client, nod
 	return response, nil
 }
 
+// CallWithFewestHandshakes is Call on the session or an idle connection for streams, whichever exists. Otherwise it opens the kind that
+// the caller needs next. If a call on a connection for streams times out, that connection is closed.
+func (m Method[Request, Response]) CallWithFewestHandshakes(ctx context.Context, client *Client, nodeName string, request *Request, precedesStream bool) (*Response, error) {
+	if hasSession, hasIdleStream := client.findConnections(nodeName); hasSession || !hasIdleStream && !precedesStream {
+		return m.Call(ctx, client, nodeName, request)
+	}
+	response := new(Response)
+	if err := client.callOnStream(ctx, nodeName, m.name, request, response); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
 // StreamMethod is a call in which both sides exchange messages and raw bytes after the request.
 type StreamMethod[Request any] struct{ name string }
 

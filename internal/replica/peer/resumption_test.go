@@ -1,6 +1,7 @@
 package peer_test
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"sync/atomic"
@@ -71,5 +72,30 @@ func BenchmarkConnect(b *testing.B) {
 			}
 			b.ReportMetric(float64(getCPUTime(b)-startTime)/float64(b.N), "cpu-ns/op")
 		})
+	}
+}
+
+func TestCallSharesConnectionWithNextCall(t *testing.T) {
+	network := peertest.Start(t, 1)
+	client := network.Clients["s1r1"]
+	for nodeName, precedesStream := range map[string]bool{"s1r2": false, "s1r3": true} {
+		server := network.Servers[nodeName]
+		echoMethod.Handle(server, echoRequest)
+		streamMethod.Handle(server, func(context.Context, *message, *peer.Stream) error { return nil })
+		for _, hint := range []bool{precedesStream, !precedesStream} { // The second call finds the connection of the first.
+			_, err := echoMethod.CallWithFewestHandshakes(t.Context(), client, nodeName, &message{}, hint)
+			require.NoError(t, err)
+		}
+		if precedesStream {
+			stream, err := streamMethod.Open(t.Context(), client, nodeName, &message{})
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(stream.Finish(), stream.Close()))
+		} else {
+			_, err := echoMethod.Call(t.Context(), client, nodeName, &message{})
+			require.NoError(t, err)
+		}
+		if connectionCount, _ := server.GetLoad(); connectionCount != 1 {
+			t.Errorf("precedesStream is %t: %d connections, expected 1", precedesStream, connectionCount)
+		}
 	}
 }

@@ -93,7 +93,7 @@ func (c *Client) callReplica(ctx context.Context, nodeName string, request *Subm
 
 // submit makes one attempt at request. Every failure is expressed as a reply.
 func (c *Client) submit(ctx context.Context, group manifest.GroupID, request replication.Request) replication.Reply {
-	leader, refusal := c.findLeader(group)
+	leader, refusal := c.findLeader(group, false)
 	if leader == "" {
 		return refusal
 	}

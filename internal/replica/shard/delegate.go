@@ -15,14 +15,20 @@ const (
 	// maxDirectShardCount is the largest cluster whose nodes soon have sessions to all others. In a larger one, most
 	// rounds of questions would cost three handshakes, so one replica, the delegate, asks the other two.
 	maxDirectShardCount = 48
-	// delegateTimeout ends a call that its rounds no longer wait for. That closes its connection.
+	// delegateTimeout ends a call that its rounds no longer wait for.
 	delegateTimeout = 3 * time.Second
 	// leaderlessLifetime bounds the rounds within a shard during an outage, in which every waiting insert of the cluster asks again.
 	leaderlessLifetime = 200 * time.Millisecond
 )
 
-// delegateMethod answers with a []replicaAnswer. It is a stream, so that the insert that follows can use its connection.
-var delegateMethod = peer.NewStreamMethod[delegateRequest]("group.ask_replicas")
+var delegateMethod = peer.NewMethod[delegateRequest, []replicaAnswer]("group.ask_replicas")
+
+// delegation says how a caller asks a delegate.
+type delegation struct {
+	hedgeDelay time.Duration // How long it waits before it asks the replicas itself.
+	// precedesStream says that the caller will open a stream to the leader, which can then use the same connection.
+	precedesStream bool
+}
 
 type delegateRequest struct {
 	Table    string
@@ -38,8 +44,8 @@ type replicaAnswer struct {
 func (a replicaAnswer) isFromLeader() bool { return a.Reply != nil && a.Reply.Epoch != 0 }
 
 // askReplicas returns a channel with one answer for each replica of group except excluded, which is closed after the last. Above
-// maxDirectShardCount, a delegate has hedgeDelay to answer for all, and the replicas that it has not waited for are then omitted.
-func (c *Client) askReplicas(group manifest.GroupID, excluded string, hedgeDelay time.Duration) <-chan replicaAnswer {
+// maxDirectShardCount, a delegate answers for all, and the replicas that it has not waited for are then omitted.
+func (c *Client) askReplicas(group manifest.GroupID, excluded string, options delegation) <-chan replicaAnswer {
 	if local := c.local.Load(); c.topology.GetShardCount() <= maxDirectShardCount || local != nil && local.node.Shard == group.Shard {
 		return c.askReplicasDirectly(group, excluded)
 	}
@@ -47,7 +53,7 @@ func (c *Client) askReplicas(group manifest.GroupID, excluded string, hedgeDelay
 	go func() {
 		defer close(answers)
 		// A delegate that reaches no other replica can be the only one that is cut off.
-		if delegated := c.askDelegate(group, excluded, hedgeDelay); len(delegated) >= 2 || slices.ContainsFunc(delegated, replicaAnswer.isFromLeader) {
+		if delegated := c.askDelegate(group, excluded, options); len(delegated) >= 2 || slices.ContainsFunc(delegated, replicaAnswer.isFromLeader) {
 			for _, answer := range delegated {
 				answers <- answer
 			}
@@ -60,8 +66,8 @@ func (c *Client) askReplicas(group manifest.GroupID, excluded string, hedgeDelay
 	return answers
 }
 
-// askDelegate returns nil if the delegate fails, or is silent for timeout. It prefers the replica that usually leads.
-func (c *Client) askDelegate(group manifest.GroupID, excluded string, timeout time.Duration) []replicaAnswer {
+// askDelegate returns nil if the delegate fails, or is silent for options.hedgeDelay. It prefers the replica that usually leads.
+func (c *Client) askDelegate(group manifest.GroupID, excluded string, options delegation) []replicaAnswer {
 	replicas := c.topology.GetReplicas(group.Shard)
 	for offset := range replicas {
 		nodeName := replicas[(group.GetPreferredLeader()+offset)%len(replicas)].Name
@@ -70,42 +76,38 @@ func (c *Client) askDelegate(group manifest.GroupID, excluded string, timeout ti
 		}
 		select {
 		case result := <-c.delegations.DoChan(group.Table+"/"+nodeName+"/"+excluded, func() (any, error) {
-			return c.callDelegate(nodeName, &delegateRequest{Table: group.Table, Excluded: excluded}), nil
+			return c.callDelegate(nodeName, &delegateRequest{Table: group.Table, Excluded: excluded}, options.precedesStream), nil
 		}):
 			return result.Val.([]replicaAnswer)
-		case <-time.After(timeout):
+		case <-time.After(options.hedgeDelay):
 			return nil
 		}
 	}
 	return nil
 }
 
-func (c *Client) callDelegate(nodeName string, request *delegateRequest) (answers []replicaAnswer) {
+func (c *Client) callDelegate(nodeName string, request *delegateRequest, precedesStream bool) []replicaAnswer {
 	ctx, cancel := context.WithTimeout(context.Background(), delegateTimeout)
 	defer cancel()
-	stream, err := delegateMethod.OpenBuffered(ctx, c.peers, nodeName, request)
-	if err != nil {
+	answers, err := delegateMethod.CallWithFewestHandshakes(ctx, c.peers, nodeName, request, precedesStream)
+	if err != nil || len(*answers) > topology.ReplicaCount {
 		return nil
 	}
-	defer stream.Close()
-	if stream.Receive(&answers) != nil || stream.Wait() != nil || len(answers) > topology.ReplicaCount {
-		return nil
-	}
-	return answers
+	return *answers
 }
 
 // handleDelegation asks no other replica if its own leads, or if that knows no leader and none did within leaderlessLifetime.
-func (c *Client) handleDelegation(ctx context.Context, request *delegateRequest, stream *peer.Stream) error {
+func (c *Client) handleDelegation(ctx context.Context, request *delegateRequest) (*[]replicaAnswer, error) {
 	local := c.local.Load()
 	own, err := local.submit(ctx, &SubmitRequest{Table: request.Table})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if own.Epoch != 0 {
-		return stream.Send([]replicaAnswer{{local.node.Name, own}})
+		return &[]replicaAnswer{{local.node.Name, own}}, nil
 	}
 	if answers, isCached := c.leaderlessAnswers.Load(*request); isCached && own.Leader == "" {
-		return stream.Send(answers)
+		return new(answers.([]replicaAnswer)), nil
 	}
 	answers := collectAnswers(c.askReplicasDirectly(manifest.GroupID{Table: request.Table, Shard: local.node.Shard}, request.Excluded))
 	if !slices.ContainsFunc(answers, func(answer replicaAnswer) bool { return answer.isFromLeader() || answer.Reply.Leader != "" }) {
@@ -113,7 +115,7 @@ func (c *Client) handleDelegation(ctx context.Context, request *delegateRequest,
 			time.AfterFunc(leaderlessLifetime, func() { c.leaderlessAnswers.Delete(*request) })
 		}
 	}
-	return stream.Send(answers)
+	return &answers, nil
 }
 
 // collectAnswers returns the replies up to that of a leader. It gives the third replica discoveryGrace.

@@ -57,7 +57,7 @@ func TestLargeClusterAsksOneReplica(t *testing.T) {
 		t.Cleanup(peers.Close)
 		var result discovery
 		answerCount := 0
-		for answer := range NewClient(reachable, peers).askReplicas(group, "", time.Minute) {
+		for answer := range NewClient(reachable, peers).askReplicas(group, "", delegation{hedgeDelay: time.Minute}) {
 			if answer.Reply == nil {
 				t.Fatalf("offset %d: the caller has asked %s itself", offset, answer.Node)
 			}
@@ -132,10 +132,10 @@ func TestDelegateReportsNewLeaderAtOnce(t *testing.T) {
 	caller := NewClient(network.Topology, network.Clients["s9r1"])
 	for _, node := range nodes {
 		leader.Store("")
-		caller.askDelegate(group, "", time.Minute) // The delegate keeps these answers.
+		caller.askDelegate(group, "", delegation{hedgeDelay: time.Minute}) // The delegate keeps these answers.
 		leader.Store(node.Name)
 		// A call that the previous round did not wait for can add one old answer, but never two.
-		if answers := caller.askDelegate(group, "", time.Minute); !slices.ContainsFunc(answers, func(answer replicaAnswer) bool {
+		if answers := caller.askDelegate(group, "", delegation{hedgeDelay: time.Minute}); !slices.ContainsFunc(answers, func(answer replicaAnswer) bool {
 			return answer.isFromLeader() || answer.Reply.Leader == node.Name
 		}) {
 			t.Errorf("none of %d answers names the new leader %s", len(answers), node.Name)

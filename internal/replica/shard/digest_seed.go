@@ -35,7 +35,7 @@ func (c *Client) FindDigestSeed(ctx context.Context, group manifest.GroupID, id 
 	var response *DigestSeedResponse
 	if local := c.local.Load(); local != nil && local.node.Shard == group.Shard {
 		response, _ = local.findDigestSeed(ctx, request)
-	} else if leader, _ := c.findLeader(group); leader != "" {
+	} else if leader, _ := c.findLeader(group, false); leader != "" {
 		ctx, cancel := context.WithTimeout(ctx, digestSeedTimeout)
 		defer cancel()
 		response, _ = DigestSeedMethod.Call(ctx, c.peers, leader, request)

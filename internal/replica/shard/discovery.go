@@ -21,17 +21,22 @@ type discovery struct {
 
 // discover asks the replicas of group, except excluded, who leads. Concurrent callers share one round.
 func (c *Client) discover(group manifest.GroupID, excluded string) discovery {
-	result, _, _ := c.discoveries.Do(group.String()+excluded, func() (any, error) { return c.queryReplicas(group, excluded), nil })
+	return c.discoverBefore(group, excluded, false)
+}
+
+// discoverBefore is discover with delegation.precedesStream.
+func (c *Client) discoverBefore(group manifest.GroupID, excluded string, precedesStream bool) discovery {
+	result, _, _ := c.discoveries.Do(group.String()+excluded, func() (any, error) { return c.queryReplicas(group, excluded, precedesStream), nil })
 	return result.(discovery)
 }
 
-func (c *Client) queryReplicas(group manifest.GroupID, excluded string) discovery {
+func (c *Client) queryReplicas(group manifest.GroupID, excluded string, precedesStream bool) discovery {
 	result := discovery{refusal: replication.Reply{Outcome: replication.Refused, Code: errcode.TooFewLiveReplicas, Message: "no replica answered"}}
 	if group.Shard < 1 || group.Shard > c.topology.GetShardCount() {
 		result.refusal.Message = "this node's configuration lacks the shard"
 		return result
 	}
-	answers, pendingCount := c.askReplicas(group, excluded, discoveryTimeout), topology.ReplicaCount
+	answers, pendingCount := c.askReplicas(group, excluded, delegation{hedgeDelay: discoveryTimeout, precedesStream: precedesStream}), topology.ReplicaCount
 	if excluded != "" {
 		pendingCount--
 	}
@@ -108,13 +113,13 @@ func (d *discovery) add(node string, reply *replication.Reply) {
 	d.refusal.IsTransient = isTransient
 }
 
-func (c *Client) findLeader(group manifest.GroupID) (string, replication.Reply) {
+func (c *Client) findLeader(group manifest.GroupID, precedesStream bool) (string, replication.Reply) {
 	if leader, found := c.leaders.Load(group); found {
 		return leader.(string), replication.Reply{}
 	}
 	result := discovery{leader: c.queryLocalReplica(group)}
 	if result.leader == "" {
-		result = c.discover(group, "")
+		result = c.discoverBefore(group, "", precedesStream)
 	}
 	if result.leader != "" {
 		c.leaders.Store(group, result.leader)
@@ -125,7 +130,7 @@ func (c *Client) findLeader(group manifest.GroupID) (string, replication.Reply) 
 // GetLeader returns the node that was last known to lead group. It waits for a failover to end.
 func (c *Client) GetLeader(ctx context.Context, group manifest.GroupID) (string, error) {
 	for startTime := time.Now(); ; {
-		leader, refusal := c.findLeader(group)
+		leader, refusal := c.findLeader(group, true) // Its main caller forwards an insert.
 		if leader != "" {
 			return leader, nil
 		}

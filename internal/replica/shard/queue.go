@@ -68,7 +68,7 @@ func (c *Client) AskReplicas(group manifest.GroupID) <-chan insertqueue.Answer {
 	answers := make(chan insertqueue.Answer, topology.ReplicaCount)
 	go func() {
 		defer close(answers)
-		for answer := range c.askReplicas(group, "", probeHedgeDelay) {
+		for answer := range c.askReplicas(group, "", delegation{hedgeDelay: probeHedgeDelay}) {
 			if reply := answer.Reply; reply != nil {
 				answers <- insertqueue.Answer{Code: reply.Code, IsTransient: reply.IsTransient, LacksOnlyReplica: reply.LacksOnlyReplica, Rates: reply.Rates}
 			}
