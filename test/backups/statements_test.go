@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
@@ -18,6 +20,7 @@ func TestStatementsOnThreeShards(t *testing.T) {
 	otherDirectory := t.TempDir()
 	f := startFixture(t, 3, "", config.BackupDestination{Name: "other", Directory: otherDirectory})
 	f.runSubtest("identity", testRestoreKeepsTokensAndOffsets)
+	f.runSubtest("windows", testEqualInsertsAfterRestore)
 	f.runSubtest("incremental", testIncrementalBackups)
 	f.runSubtest("deletes", testDeletedRowsNeverReturn)
 	f.runSubtest("records", func(f *fixture) { testDeletesThatCannotBeApplied(f, otherDirectory) })
@@ -64,6 +67,22 @@ func testRestoreKeepsTokensAndOffsets(f *fixture) {
 	requireIdentity()
 	f.runStatements(formatStreamInsert("identity.t", "s-0", 20, 30), "DELETE FROM identity.t WHERE day = 7", "ALTER TABLE identity.t DROP PARTITION 0")
 	f.requireResult("SELECT count() FROM identity.t", fmt.Sprint(12*20+5*2))
+}
+
+// The age of a restored insert without a token is unknown, so an equal one is refused for one window, and never silently discarded.
+func testEqualInsertsAfterRestore(f *fixture) {
+	for name, window := range map[string]string{"brief": "1", "endless": "4294967295"} {
+		table := "windows." + name
+		f.runStatements("CREATE TABLE "+table+" "+eventColumns+" SETTINGS replicated_deduplication_window_seconds = "+window, "INSERT INTO "+table+" VALUES (1, 1, ''), (1, 2, '')",
+			"DELETE FROM "+table+" WHERE id = 1")
+	}
+	f.runStatements("BACKUP DATABASE windows TO File('windows')", "RESTORE DATABASE windows AS windows2 FROM File('windows')")
+	f.requireError("INSERT INTO windows2.endless VALUES (1, 1, ''), (1, 2, '')", errcode.IncorrectData)
+	clustertest.WaitUntil(f.t, "the window has ended", func() error {
+		_, err := f.node.Execute(f.t, client.Request{Query: "INSERT INTO windows2.brief VALUES (1, 1, ''), (1, 2, '')"})
+		return err
+	})
+	f.requireResult("SELECT count() FROM windows2.brief", "3")
 }
 
 func testIncrementalBackups(f *fixture) {

@@ -25,11 +25,13 @@ import (
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
 // startCluster uses manual restores, so that an unreadable registry is not replaced silently.
-func startCluster(t *testing.T, shardCount int) *clustertest.Cluster {
+func startCluster(t *testing.T, shardCount int, destinations ...config.BackupDestination) *clustertest.Cluster {
 	t.Helper()
 	return clustertest.Start(t, localcluster.Options{
 		Shards: shardCount, Restore: config.RestoreManual, NodeCores: 2,
-		Configure: func(cluster *config.Config) { cluster.ClusterID = "compatibility" },
+		Configure: func(cluster *config.Config) {
+			cluster.ClusterID, cluster.BackupDestinations = "compatibility", destinations
+		},
 	})
 }
 
@@ -106,6 +108,28 @@ func TestStoredDataOpens(t *testing.T) {
 		t.Run("write", func(t *testing.T) { writeArchive(t, filepath.Join("testdata", *archiveName+".zip")) })
 	}
 	verifyArchives(t, "testdata", verifyArchive)
+}
+
+func TestStoredDataReturnsFromBackup(t *testing.T) {
+	verifyArchives(t, "testdata", func(t *testing.T, path string) {
+		t.Parallel()
+		cluster := startCluster(t, 1, config.BackupDestination{Name: "local", Directory: t.TempDir()})
+		startWithoutRegistry(t, cluster, loadArchive(t, cluster, path))
+		runRestore(t, cluster)
+		cluster.FinalizeUpgrade(t)
+		for _, statement := range []string{"BACKUP TABLE %s TO File('old')", "DROP TABLE %s", "RESTORE TABLE %s FROM File('old')"} {
+			cluster.Nodes[0].Query(t, fmt.Sprintf(statement, table))
+		}
+		// Only tokens are repeated: the finalization confirms that no client retries another insert of these releases.
+		for batch := mergedBatchCount; batch < batchCount; batch += 2 {
+			requireDuplicates(t, cluster, batch, batch+1, true)
+		}
+		syncReplicas(t, cluster)
+		requireRows(t, cluster, listExpectedRows(batchCount, 0))
+		requireDuplicates(t, cluster, 0, 1, false) // It writes only its dropped rows.
+		syncReplicas(t, cluster)
+		requireRows(t, cluster, listExpectedRows(batchCount, 1))
+	})
 }
 
 func verifyArchives(t *testing.T, directory string, verify func(t *testing.T, path string)) {

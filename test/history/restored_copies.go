@@ -96,7 +96,7 @@ func (r *runner) checkCopyOfStreams(ctx context.Context, random *rand.Rand, copi
 	for stream := uint64(0); reader != nil && stream < streamCount; stream++ {
 		_ = r.readStream(ctx, reader, StreamRead{Stream: stream}) // Check judges the reply.
 		var progress, records Operation
-		bounds := r.queryNumbers(ctx, reader, &progress, fmt.Sprintf("SELECT bound FROM (SELECT arrayConcat([first_offset], arrayMap(gap -> gap.1, gaps), arrayMap(gap -> gap.2, gaps), "+
+		bounds := r.queryNumbers(ctx, reader, &progress, fmt.Sprintf("SELECT bound FROM (SELECT arrayConcat([first_offset], arrayMap(text -> toUInt64(text), extractAll(toString(gaps), '[0-9]+')), "+
 			"[end_offset]) AS bounds FROM system.streams WHERE database = '%s' AND name = '%s') ARRAY JOIN bounds AS bound ORDER BY bound", r.database, formatStreamName(stream)))
 		actual := r.queryNumbers(ctx, reader, &records, fmt.Sprintf("SELECT id FROM %s WHERE stream = %d ORDER BY id", r.getStreamTable(), stream))
 		var expected []uint64

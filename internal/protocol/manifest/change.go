@@ -127,7 +127,7 @@ func (m *Manifest) applyOperation(operation Operation, partitionID string, index
 		m.DeletedAt = index
 		return nil
 	case IndexParts:
-		m.IndexedAt = index
+		m.DeletedAt, m.IndexedAt = index, index // The parts can lack deleted rows.
 		return nil
 	}
 	changed := []string{partitionID}

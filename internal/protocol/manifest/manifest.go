@@ -136,7 +136,7 @@ type Summary struct {
 	ReassignedAt uint64 `cbor:"73,keyasint,omitempty"`
 
 	Views ViewHistory `cbor:"100,keyasint,omitzero"`
-	// DeletedAt is the index of the last change with DeleteRows.
+	// DeletedAt is the index of the last change with DeleteRows or IndexParts.
 	DeletedAt uint64 `cbor:"90,keyasint,omitempty"`
 	// IndexedAt is the index of the change with IndexParts, or 0.
 	IndexedAt uint64 `cbor:"110,keyasint,omitempty"`

@@ -74,8 +74,8 @@ type Settings struct {
 	CheckQuerySingleValueResult bool
 	AllowEmptyReplacement       bool
 	AllowDeletedRows            bool
-	MaxTableSizeToDrop          uint64
-	MaxPartitionSizeToDrop      uint64
+	MaxTableSizeToDrop          uint64 `cbor:"-"`
+	MaxPartitionSizeToDrop      uint64 `cbor:"-"`
 	MutationsSync               int
 	BackupRowCount              string // Empty if it is not set.
 	AllowNonEmptyTables         bool

@@ -1,7 +1,7 @@
 // Package objectstore reads and writes the objects of one backup destination: a directory, or a prefix of an S3 bucket.
 //
 // An object appears whole or not at all, and is durable when its write returns. The S3 client takes its endpoint, region and
-// credentials only from Config: it reads no environment variable, file or metadata service, and follows no proxy or redirect.
+// credentials only from Config, never from the environment, a file or a metadata service. It follows no proxy or redirect.
 package objectstore
 
 import (

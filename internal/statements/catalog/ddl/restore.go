@@ -90,7 +90,7 @@ func (p *planner) stageRestore(statement *StageRestore) error {
 	definition.Deletes, definition.Streams, definition.LastDropVersion = schema.Deletes{}, schema.StreamCatalog{}, 0
 	definition.Rollups, definition.Seal, definition.AbandonedVersions, definition.DetachVersions = nil, nil, nil, nil
 	definition.Replacements.Pending = nil // A backup has no hidden copy.
-	table := &Table{Definition: &definition, IsTTLSuspended: true}
+	table := &Table{Definition: &definition, ReservedVersion: statement.Source.ReservedVersion, IsTTLSuspended: true}
 	for shard := 1; shard <= definition.ShardCount; shard++ {
 		table.UnstartedShards = append(table.UnstartedShards, shard)
 	}
