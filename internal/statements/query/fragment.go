@@ -177,7 +177,9 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 			source = r.appendRemainder(source, projected)
 		} else {
 			units = r.newUnitAggregation(snapshot)
-			source, steps, err = r.openScan(r.environment, snapshot, steps, units)
+			if source, steps, err = r.openScan(r.environment, snapshot, steps, units); units != nil {
+				steps = units.keepTimeColumn(steps)
+			}
 		}
 	}
 	if err != nil {

@@ -114,8 +114,8 @@ func BenchmarkDrainedShard(b *testing.B) {
 		return func() string { return workload.BuildCampaignPanelQuery("events", random.Uint32(), panel, now) }
 	}
 	buildTraffic := func() string {
-		now := drainTime.Add(time.Duration(random.IntN(1000)) * time.Second)
-		return workload.BuildTrafficQuery("events", drainTime.Add(-20*time.Minute-time.Duration(random.IntN(60))*time.Second), now)
+		now := drainTime.Add(time.Duration(random.IntN(30)) * time.Second)
+		return workload.BuildTrafficQuery("events", now.Add(-20*time.Minute), now)
 	}
 	for _, shardCount := range []int{1, 40} {
 		c := startCluster(b, shardCount)

@@ -18,11 +18,14 @@ import (
 
 // A dashboard repeats its queries, and most parts have not changed in between. The first run of an aggregation records that it has few
 // groups. The second aggregates each scan.Unit apart and caches its states, and later runs read only the other units.
+// A moving time range divides the same large part in many runs. The states of that part are kept for each second, and serve every shorter range.
 
 const (
 	// The limits of an aggregation whose states are cached.
 	maximumUnitGroups     = 2048
 	maximumUnitStateBytes = 256 << 10
+	// windowSizeFactor multiplies both for a unit with a window.
+	windowSizeFactor = 4
 	// maximumNewUnits bounds the memory that one fragment spends on filling the cache.
 	maximumNewUnits = 64
 )
@@ -32,19 +35,20 @@ type unitAggregation struct {
 	run   *fragmentRun
 	table *schema.Table
 	// getPlan returns the encoding of what determines the states of given rows, or nil if that includes more than the plan.
-	getPlan   func() []byte
-	nextLabel *int
+	getPlan    func() []byte
+	nextLabel  *int
+	timeColumn string // See scan.UnitHandler.
 
 	mutex      sync.Mutex // Guards the fields below while the scan runs.
 	isRepeated map[unitKey]bool
-	found      []*unitStates
+	found      []*column.Block
 	// added has the unit with label i+1 at index i.
 	added []addedUnit
 }
 
 type addedUnit struct {
-	key         unitKey
-	files       []*part.File
+	key unitKey
+	scan.Unit
 	aggregation *operator.Aggregation // Nil until the unit has a row.
 }
 
@@ -64,7 +68,13 @@ func (r *fragmentRun) newUnitAggregation(snapshot *part.Snapshot) *unitAggregati
 	if steps[0].Filter != nil {
 		filterOutput, steps = steps[0].Output, steps[1:]
 	}
-	return &unitAggregation{run: r, table: snapshot.Table, isRepeated: map[unitKey]bool{}, getPlan: sync.OnceValue(func() []byte {
+	timeColumn := ""
+	for _, source := range r.fragment.Source.Columns {
+		if source.Type.Kind == column.KindDateTime && !source.Type.Nullable && slices.Contains(filterOutput, source.Name) {
+			timeColumn = source.Name
+		}
+	}
+	return &unitAggregation{run: r, table: snapshot.Table, timeColumn: timeColumn, isRepeated: map[unitKey]bool{}, getPlan: sync.OnceValue(func() []byte {
 		if r.environment.HasNondeterministicStep.Load() || slices.ContainsFunc(steps, r.usesData) {
 			return nil
 		}
@@ -83,6 +93,19 @@ func (r *fragmentRun) usesData(step plan.Step) bool {
 	})
 }
 
+// keepTimeColumn returns steps, which follow the scan and precede the aggregation, with the time column in each output.
+func (u *unitAggregation) keepTimeColumn(steps []plan.Step) []plan.Step {
+	return column.MapSlice(steps, func(step plan.Step) plan.Step {
+		if u.timeColumn != "" && !slices.Contains(step.Output, u.timeColumn) {
+			step.Output = append(slices.Clip(step.Output), u.timeColumn)
+		}
+		return step
+	})
+}
+
+// GetTimeColumn implements scan.UnitHandler.
+func (u *unitAggregation) GetTimeColumn() string { return u.timeColumn }
+
 // OpenUnit implements scan.UnitHandler.
 func (u *unitAggregation) OpenUnit(unit scan.Unit) (label int, isSkipped bool) {
 	encodedPlan, cache := u.getPlan(), &u.run.executor.units
@@ -97,15 +120,19 @@ func (u *unitAggregation) OpenUnit(unit scan.Unit) (label int, isSkipped bool) {
 		isRepeated = cache.find(key) != nil
 		u.isRepeated[key] = isRepeated
 	}
-	key.firstFile = unit.Files[0]
-	if entry := cache.find(key); entry != nil && slices.Equal(entry.files, unit.Files) {
-		u.found = append(u.found, entry)
+	key.firstFile, key.hasWindow = unit.Files[0], unit.Window != nil
+	switch entry := cache.find(key); {
+	case entry == nil || !slices.Equal(entry.files, unit.Files):
+	case entry.states == nil:
+		return 0, false
+	case !key.hasWindow || entry.window.Covers(unit.Window):
+		u.found = append(u.found, entry.selectStates(unit.Window))
 		return 0, true
 	}
 	if !isRepeated || len(u.added) == maximumNewUnits {
 		return 0, false
 	}
-	u.added = append(u.added, addedUnit{key: key, files: unit.Files})
+	u.added = append(u.added, addedUnit{key: key, Unit: unit})
 	return len(u.added), false
 }
 
@@ -118,18 +145,17 @@ func (u *unitAggregation) addRows(ctx context.Context, rows operator.Stream, tot
 		return err
 	}
 	cache := &u.run.executor.units
-	for _, entry := range u.found {
-		if err := operator.EmitBlock(ctx, entry.states, total.MergeStates); err != nil {
+	for _, states := range u.found {
+		if err := operator.EmitBlock(ctx, states, total.MergeStates); err != nil {
 			return err
 		}
 	}
 	for _, unit := range u.added {
-		states, err := moveUnitStates(ctx, unit.aggregation, total)
+		states, err := unit.moveStates(ctx, total)
 		if err != nil {
 			return err
-		} else if states != nil {
-			cache.store(unit.key, &unitStates{unit.files, states})
 		}
+		cache.store(unit.key, &unitStates{unit.Files, states, unit.Window})
 	}
 	isSmall := total.IsWithin(maximumUnitGroups, maximumUnitStateBytes)
 	for key, isRepeated := range u.isRepeated {
@@ -164,24 +190,35 @@ func (u *unitAggregation) openAggregation(label int, fields []column.Field, tota
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	unit := &u.added[label-1]
-	if _, step := splitAggregate(u.run.fragment.Steps); unit.aggregation == nil {
-		unit.aggregation, err = u.run.environment.NewAggregation(step, fields)
+	if unit.aggregation == nil {
+		_, planned := splitAggregate(u.run.fragment.Steps)
+		step := *planned
+		if unit.Window != nil {
+			step.Keys = slices.Concat([]string{u.timeColumn}, step.Keys)
+		}
+		unit.aggregation, err = u.run.environment.NewAggregation(&step, fields)
 	}
 	return unit.aggregation, err
 }
 
-// moveUnitStates merges source, which can be nil, into total. It returns a copy of the states, or nil if they are too large to cache.
-func moveUnitStates(ctx context.Context, source, total *operator.Aggregation) (*column.Block, error) {
-	states := column.NewBlock(total.StateFields)
-	if source == nil {
-		return states, nil
+// moveStates merges the unit into total. It returns a copy of its states, or nil if they are too large to cache.
+func (u *addedUnit) moveStates(ctx context.Context, total *operator.Aggregation) (states *column.Block, err error) {
+	sizeFactor, fields := 1, total.StateFields
+	if u.Window != nil {
+		sizeFactor, fields = windowSizeFactor, slices.Concat([]column.Field{{Type: column.DateTime}}, fields)
 	}
-	if !source.IsWithin(maximumUnitGroups, maximumUnitStateBytes) {
-		states = nil
+	if u.aggregation == nil {
+		return column.NewBlock(fields), nil
 	}
-	return states, source.NewStateStream().RunSerial(ctx, func(block *column.Block) error {
+	if u.aggregation.IsWithin(sizeFactor*maximumUnitGroups, sizeFactor*maximumUnitStateBytes) {
+		states = column.NewBlock(fields)
+	}
+	return states, u.aggregation.NewStateStream().RunSerial(ctx, func(block *column.Block) error {
 		if states != nil {
 			states.AppendRange(block, 0, block.RowCount)
+		}
+		if u.Window != nil {
+			block = dropFirstColumn(block)
 		}
 		return total.MergeStates(block)
 	})

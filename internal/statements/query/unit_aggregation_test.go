@@ -2,7 +2,9 @@ package query
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
@@ -13,7 +15,7 @@ import (
 func startUnitCluster(t *testing.T) *testNode {
 	c := startCluster(t, 1)
 	c.createTable("CREATE TABLE timed ENGINE = MergeTree PARTITION BY day ORDER BY (key) AS " +
-		"SELECT toUInt8(number >= 240000) + toUInt8(number >= 320000) AS day, toUInt32(number) AS time, number % 7 AS key, toString(number % 3) AS kind FROM numbers(400000)")
+		"SELECT toUInt8(number >= 240000) + toUInt8(number >= 320000) AS day, toUInt32(number) AS time, toDateTime(intDiv(number, 250)) AS moment, number % 7 AS key, toString(number % 3) AS kind FROM numbers(400000)")
 	return c.nodes["s1r3"]
 }
 
@@ -49,6 +51,30 @@ func TestRepeatedAggregationReadsOnlyChangedUnits(t *testing.T) {
 	for index, partition := range partitions {
 		partitions[index] = part.NewPartition(partition.ID, slices.Delete(slices.Clone(partition.Files), 1, 2))
 		run(0, 400_000)
+	}
+}
+
+func TestMovingRangeReusesStatesOfDividedPart(t *testing.T) {
+	t.Parallel()
+	node, random := startUnitCluster(t), rand.New(rand.NewPCG(1, 1))
+	for _, columns := range []string{
+		"toStartOfMinute(moment) AS period, kind, count(), sum(time)", "moment, min(time)", "max(moment), count(), sum(key)",
+		"toStartOfHour(moment), uniqHLL12(time), uniqHLL12(time + 1), uniqHLL12(time + 2)", // Its states for each second are too large.
+	} {
+		run := func(from, to int) uint64 {
+			return node.runWithAndWithoutCache(fmt.Sprintf("SELECT %s FROM (SELECT * FROM timed WHERE moment >= toDateTime(%d) AND moment < %d AND key != 3) "+
+				"GROUP BY ALL ORDER BY ALL", columns, from, to))
+		}
+		run(10, 5000)
+		run(11, 5001)
+		if readRows := run(12, 5002); readRows > 0 && !strings.Contains(columns, "uniq") {
+			t.Errorf("%s: the third run has read %d rows, expected none", columns, readRows)
+		}
+		run(10, 5002)
+		for range 20 {
+			from := random.IntN(1000)
+			run(from, from+random.IntN(500))
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -18,12 +19,33 @@ type unitKey struct {
 	table     *schema.Table
 	digest    [sha256.Size]byte // Of the steps and the conditions.
 	firstFile *part.File        // If it is nil, the entry only records that such an aggregation has had few groups.
+	hasWindow bool
 }
 
 // unitStates is immutable.
 type unitStates struct {
 	files  []*part.File
-	states *column.Block
+	states *column.Block // Nil if they are too large.
+	// window, if not nil, has the times of the rows. The time is then a further key of states, and the first.
+	window *cast.Limits
+}
+
+// selectStates returns the states of the rows whose times are in window, with the keys of the query. window is nil if u has none.
+func (u *unitStates) selectStates(window *cast.Limits) *column.Block {
+	if window == nil {
+		return u.states
+	}
+	var rows []uint32
+	for row := range u.states.RowCount {
+		if window.Contains(cast.GetInteger(u.states.Vectors[0], row)) {
+			rows = append(rows, uint32(row))
+		}
+	}
+	return dropFirstColumn(u.states).Gather(rows)
+}
+
+func dropFirstColumn(block *column.Block) *column.Block {
+	return &column.Block{RowCount: block.RowCount, Vectors: block.Vectors[1:]}
 }
 
 func (u *unitStates) measureBytes() int {

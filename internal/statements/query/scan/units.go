@@ -4,21 +4,31 @@ import (
 	"fmt"
 
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
-// minimumUnitRows is the size from which a scan costs several times as much as the reuse of its result.
-const minimumUnitRows = 1 << 16
+const (
+	// minimumUnitRows is the size from which a scan costs several times as much as the reuse of its result.
+	minimumUnitRows = 1 << 16
+	// maximumWindowSeconds bounds the length of Unit.Window.
+	maximumWindowSeconds = 4000
+)
 
 // Unit is one large file, or the small files of a partition. Two scans of one table definition select the same rows of it if they have
 // the same Conditions, although their filters can differ in conditions that hold for all of its rows, as a moving time range does.
 type Unit struct {
 	Files      []*part.File
 	Conditions string
+	// Window, if not nil, has the values of the handler's time column that the filter selects in addition to Conditions. It is
+	// set for a large file that a short time range divides.
+	Window *cast.Limits
 }
 
 // UnitHandler lets the caller of a scan reuse what it has computed from units, and tell their rows apart.
 type UnitHandler interface {
+	// GetTimeColumn returns the name of a DateTime column of the output, or "".
+	GetTimeColumn() string
 	// OpenUnit returns whether the scan skips unit, and otherwise a label for its rows. Other rows have the label 0. It is called concurrently.
 	OpenUnit(unit Unit) (label int, isSkipped bool)
 	// BindLabel is called before each call of newConsumer, and not concurrently. Whenever that consumer gets a block, *label is its label.
@@ -26,29 +36,50 @@ type UnitHandler interface {
 }
 
 // addFileTasks adds a task for each of the selected files, unless Request.Units skips it.
-func (w *worker) addFileTasks(files []*part.File, selected []selectedRange) {
+func (w *worker) addFileTasks(partition *part.Partition, selected []selectedRange) {
 	var small []task
 	for _, r := range selected {
-		switch next := (task{file: files[r.index], undecided: r.undecided}); {
+		switch next := (task{file: partition.Files[r.index], undecided: r.undecided}); {
 		case w.Units == nil:
 			w.subtasks = append(w.subtasks, next)
 		case next.file.RowCount() >= minimumUnitRows:
-			w.addUnit([]task{next})
+			window, windowConditions := w.findWindow(partition, r)
+			w.addUnit([]task{next}, window, windowConditions)
 		default:
 			small = append(small, next)
 		}
 	}
-	w.addUnit(small)
+	w.addUnit(small, nil, 0)
 }
 
-func (w *worker) addUnit(tasks []task) {
-	unit, undecided, rowCount := Unit{Files: make([]*part.File, len(tasks))}, conditionSet(0), uint64(0)
+// findWindow returns the Unit.Window of a file, and the conditions that it replaces.
+func (w *worker) findWindow(partition *part.Partition, file selectedRange) (window *cast.Limits, conditions conditionSet) {
+	columnIndex := w.findColumn(w.Units.GetTimeColumn())
+	for index, c := range w.conditions {
+		if file.undecided&(1<<index) != 0 && c.interval != nil && c.inputs[0] == columnIndex {
+			window, conditions = window.Intersect(c.interval), conditions|1<<index
+		}
+	}
+	if window == nil {
+		return nil, 0
+	}
+	if ranges := partition.GetFileRanges(w.Columns[columnIndex].ID, w.Columns[columnIndex].Type); ranges.Flags[file.index] == part.HasValue|part.HasBounds {
+		window = window.Intersect(&cast.Limits{Minimum: cast.GetInteger(ranges.Minimum, file.index), Maximum: cast.GetInteger(ranges.Maximum, file.index)})
+	}
+	if !cast.NewLimits(0, maximumWindowSeconds).Contains(window.Maximum.Sub(window.Minimum)) {
+		return nil, 0
+	}
+	return window, conditions
+}
+
+func (w *worker) addUnit(tasks []task, window *cast.Limits, windowConditions conditionSet) {
+	unit, undecided, rowCount := Unit{Files: make([]*part.File, len(tasks)), Window: window}, conditionSet(0), uint64(0)
 	for index, t := range tasks {
 		unit.Files[index], undecided, rowCount = t.file, undecided|t.undecided, rowCount+t.file.RowCount()
 	}
 	label, isRepeatable := 0, rowCount >= minimumUnitRows
 	for index := 0; index < len(w.conditions) && isRepeatable; index++ {
-		if undecided&(1<<index) != 0 {
+		if undecided&^windowConditions&(1<<index) != 0 {
 			description := w.conditions[index].describe()
 			unit.Conditions, isRepeatable = unit.Conditions+description, description != ""
 		}

@@ -109,7 +109,7 @@ func (w *worker) runTask(ctx context.Context, next *task) error {
 
 func (w *worker) splitPartition(t task) error {
 	selected, err := w.selectFiles(t.partition.Partition, t.undecided)
-	w.addFileTasks(t.partition.Files, selected)
+	w.addFileTasks(t.partition.Partition, selected)
 	if w.cutoff != nil && w.cutoff.Key.Descending {
 		slices.Reverse(w.subtasks) // Newer parts tend to hold greater values.
 	}
