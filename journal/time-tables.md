@@ -4,6 +4,8 @@
 
 1. On 120 two-core machines: what holds the rate at 30 million rows/s while the median node is a quarter idle? One machine cannot say, because a byte between its nodes costs almost nothing and no node is slower than another.
 2. On 12 shards of such machines, one of them slowed: which rule for the start of a batch, and which node for its build, gives the highest rate? On one machine every node is saturated and a round trip is free.
+3. The noise of those machines hid the answer. So on 40 shards, with the rules in rotation within one drain: which is fastest?
+4. With 999 nodes on the 120 machines: do fewer and cheaper handshakes bring the resume under 10 s, and what is left in the profile?
 
 ## Method
 
