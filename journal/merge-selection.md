@@ -83,3 +83,20 @@ A backfill's batch can have more than the 52,000 rows that 20 allows, so 8 staye
   pressure limit and peaks at 391 parts. The test's bound for this load was 300 and is now 400. Scaling the age by the mean
   size instead of the largest gave 235 parts on average instead of 259, but raised the amplification of the trickle from 11
   to 15, and was dropped.
+
+## Uneven batches
+
+In a drain of 180 million rows for each of 40 shards, the rate fell from 41 to 28 million rows/s, and the CPU time for a row rose by half. A replica had 250 parts after its first 20 million rows.
+The segment rule asked for a gain of 8, so one batch of over 131,000 rows kept all its neighbors out of a segment. Those parts raised the pressure until a merge of 35 finished segments qualified before they did.
+It ran for 20 s, and the leader paced the inserts meanwhile. The 60 million rows of the reference drill end before that. Some of that drain had [a rule](time-tables.md#rules-for-batches) that made large batches more frequent.
+
+The rule now asks for 8 parts and an effective width, which is the square of the total size over the sum of the squared sizes. The simulated batches have exponentially distributed sizes.
+
+| Rule | 50,000 rows on average, for 180 s | 100,000, for 60 s | Sizes from 2 KB to 8 MB |
+| --- | --- | --- | --- |
+| A gain of 8 | 1.41; 278, 524 | 0.92; 264, 343 | 2.45; 257, 355 |
+| A width of 8 | 1.47; 122, 252 | 0.91; 239, 356 | |
+| A width of 6 | 0.99; 116, 233 | 1.26; 193, 318 | |
+| **8 parts and a width of 4** | **0.99; 116, 233** | **0.99; 81, 151** | 2.65; 223, 339 |
+
+The other loads are unchanged. The count of 8 keeps equal inserts of 200,000 rows from an extra pass. A short flood now merges nearly every row once, where it used to leave a tenth for later.

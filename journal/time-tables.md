@@ -6,6 +6,7 @@
 2. On 12 shards of such machines, one of them slowed: which rule for the start of a batch, and which node for its build, gives the highest rate? On one machine every node is saturated and a round trip is free.
 3. The noise of those machines hid the answer. So on 40 shards, with the rules in rotation within one drain: which is fastest?
 4. With 999 nodes on the 120 machines: do fewer and cheaper handshakes bring the resume under 10 s, and what is left in the profile?
+5. On 4 shards of eight-core machines: is a shard within reach of 2.5 million rows/s, beside 1,000 queries a second and a frozen zone? Only then do all 40 run.
 
 ## Method
 

@@ -57,9 +57,9 @@ func (p Policy) applyDefaults() Policy {
 const SegmentRows = 1 << 20
 
 const (
-	// segmentGain is the gain from which a run ends at SegmentRows. Such a merge reads each block and dictionary of its
-	// sources once, and costs a fifth less for each row than a wider one (journal/merge-selection.md).
-	segmentGain = 8
+	// A run of segmentPartCount parts with an effective width of segmentWidth ends at SegmentRows. Such a merge reads each block and
+	// dictionary of its sources once, and costs a fifth less for each row than a wider one (journal/merge-selection.md).
+	segmentPartCount, segmentWidth = 8, 4
 	// partOverheadBytes expresses the fixed cost of a part as bytes. It makes all tiny parts count as equal.
 	partOverheadBytes = 16 << 10
 	// mergeOverheadBytes expresses the log entry and the syncs of a merge as bytes.
@@ -88,11 +88,16 @@ func getWeight(candidate Candidate) float64 {
 type run struct {
 	start, end               int
 	totalBytes, largestBytes float64 // Including partOverheadBytes.
+	squaredBytes             float64 // The sum of the squares of the sizes.
 	rowCount                 uint64
 	fillsSegment             bool
 }
 
 func (r run) getGain() float64 { return r.totalBytes / r.largestBytes }
+
+// getEffectiveWidth returns the count of equal parts whose merge would be worth as much. Unlike the gain, it is hardly lowered
+// by one large batch among many small ones.
+func (r run) getEffectiveWidth() float64 { return r.totalBytes * r.totalBytes / r.squaredBytes }
 
 // mayHoldSegmentFrom reports whether r exceeds a segment and includes the part start. Such a run can begin with the
 // result of an earlier merge, which a run from start would not rewrite.
@@ -159,7 +164,7 @@ func findRun(candidates []Candidate, start int, policy Policy) run {
 			break
 		}
 		nextRowCount := current.rowCount + candidates[index].RowCount
-		if index > start && current.rowCount <= SegmentRows && nextRowCount > SegmentRows && current.getGain() >= segmentGain {
+		if index-start >= segmentPartCount && current.rowCount <= SegmentRows && nextRowCount > SegmentRows && current.getEffectiveWidth() >= segmentWidth {
 			current.fillsSegment = true
 			return current
 		}
@@ -168,7 +173,7 @@ func findRun(candidates []Candidate, start int, policy Policy) run {
 		if weight > current.largestBytes {
 			current.largestBytes = weight
 		}
-		current.end, current.totalBytes = index+1, current.totalBytes+weight
+		current.end, current.totalBytes, current.squaredBytes = index+1, current.totalBytes+weight, current.squaredBytes+weight*weight
 		if current.totalBytes*best.largestBytes > best.totalBytes*current.largestBytes {
 			best = current
 		}
@@ -178,7 +183,7 @@ func findRun(candidates []Candidate, start int, policy Policy) run {
 
 func computeRequiredGain(candidates []Candidate, r run, policy Policy) float64 {
 	if r.fillsSegment {
-		return segmentGain
+		return 0
 	}
 	byteSeconds := 0.0
 	for _, candidate := range candidates[r.start:r.end] {

@@ -29,7 +29,19 @@ func getCombinedBytes(random *rand.Rand) uint64 {
 	return max(batchBytes*random.Uint64N(6), batchBytes/2)
 }
 
+// getUnevenBytes returns the size of a live insert, or of a batch of up to 25 inserts of a backlog, with a mean of about meanCount.
+func getUnevenBytes(meanCount float64) func(*rand.Rand) uint64 {
+	return func(random *rand.Rand) uint64 {
+		if random.IntN(3) == 0 {
+			return batchBytes / 2
+		}
+		return batchBytes * min(1+uint64(random.ExpFloat64()*(meanCount-0.5)), 25)
+	}
+}
+
 var (
+	unevenBulkIngest   = load{"uneven flood in 180 s", 5400, time.Second / 30, getUnevenBytes(5)}
+	largeBulkIngest    = load{"uneven flood of large batches in 60 s", 2000, time.Second / 33, getUnevenBytes(10)}
 	fastBulkIngest     = load{"flood in 30 s", 6000, 5 * time.Millisecond, getBatchBytes}
 	slowBulkIngest     = load{"flood in 120 s", 7200, time.Second / 60, func(random *rand.Rand) uint64 { return batchBytes >> (random.IntN(6) / 5) }}
 	combinedBulkIngest = load{"combined flood in 40 s", 2400, time.Second / 60, getCombinedBytes}
@@ -150,7 +162,7 @@ func TestAmplificationAndPartCounts(t *testing.T) {
 		maximumAmplification float64
 		maximumPeakCount     int
 	}{
-		{fastBulkIngest, 1, 300}, {slowBulkIngest, 1, 300}, {combinedBulkIngest, 1, 150},
+		{fastBulkIngest, 1, 300}, {slowBulkIngest, 1, 300}, {combinedBulkIngest, 1, 150}, {unevenBulkIngest, 1, 300}, {largeBulkIngest, 1, 300},
 		{liveLoad, 3, 200}, {trickle, 15, 20}, {mixedLoad, 3.5, 400},
 	} {
 		s := &simulation{}
@@ -281,7 +293,7 @@ func TestForcedMergesReachOnePartInTwoPasses(t *testing.T) {
 
 // BenchmarkPolicies reports the simulations in journal/merge-selection.md.
 func BenchmarkPolicies(b *testing.B) {
-	for _, l := range []load{fastBulkIngest, slowBulkIngest, combinedBulkIngest, liveLoad, largeInserts, trickle, mixedLoad} {
+	for _, l := range []load{fastBulkIngest, slowBulkIngest, combinedBulkIngest, unevenBulkIngest, largeBulkIngest, liveLoad, largeInserts, trickle, mixedLoad} {
 		for _, policy := range []mergeplan.Policy{
 			{MaximumWidth: 4}, {MaximumWidth: 10}, {MaximumWidth: 30}, {}, {AgeScale: 3 * time.Second}, {MaximumWidth: 300, TargetPartCount: 900},
 		} {
