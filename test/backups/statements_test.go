@@ -25,6 +25,7 @@ func TestStatementsOnThreeShards(t *testing.T) {
 	f.runSubtest("deletes", testDeletedRowsNeverReturn)
 	f.runSubtest("records", func(f *fixture) { testDeletesThatCannotBeApplied(f, otherDirectory) })
 	f.runSubtest("views", testDatabaseWithViews)
+	f.runSubtest("changed", testChangedTableIsRestored)
 	f.runSubtest("columns", testChangedColumnsAndPartitions)
 	f.runSubtest("partitions", testPartitions)
 	f.runSubtest("damage", testDamagedObjects)
@@ -332,4 +333,18 @@ func testDropSizeLimit(f *fixture) {
 	f.runStatements("ALTER TABLE drops.t DROP PARTITION 1" + partitionLimit)
 	f.requireResult("SELECT count() FROM drops.t", "9999")
 	f.runStatements("DROP TABLE drops.t SETTINGS max_table_size_to_drop = 0")
+}
+
+func testChangedTableIsRestored(f *fixture) {
+	f.runStatements("CREATE TABLE changed.t (day UInt8, id UInt32, code UInt16, twice ALIAS code * 2, INDEX i code TYPE bloom_filter) ENGINE = MergeTree PARTITION BY day ORDER BY id",
+		"CREATE TABLE changed.source AS changed.t", "INSERT INTO changed.t SELECT number % 2, number, number FROM numbers(4000)",
+		"INSERT INTO changed.source SELECT 1, number, 7 FROM numbers(3000)", "ALTER TABLE changed.t REPLACE PARTITION 1 FROM changed.source",
+		"ALTER TABLE changed.t MODIFY COLUMN code UInt64", "ALTER TABLE changed.t RENAME COLUMN code TO wide",
+		"BACKUP TABLE changed.t TO Disk('local', 'changed')", "RESTORE TABLE changed.t AS changed.copy FROM Disk('local', 'changed')")
+	const query = "SELECT day, count(), sum(twice) FROM changed.copy WHERE wide IN (6, 7, 9) GROUP BY day ORDER BY day"
+	f.requireResult(query, "0\t1\t12\n1\t3000\t42000")
+	f.runStatements("ALTER TABLE changed.copy REPLACE PARTITION 0 FROM changed.t", "ALTER TABLE changed.copy REPLACE PARTITION 1 FROM changed.t")
+	f.requireResult(query, "0\t1\t12\n1\t3000\t42000")
+	f.runStatements("ALTER TABLE changed.copy DROP PARTITION 1")
+	f.requireResult(query, "0\t1\t12")
 }

@@ -135,12 +135,24 @@ func testInterruptedReplacement(s *session) {
 		s.t.Errorf("error %v, expected that the statement was not executed", err)
 	}
 	s.expectSums("partial", "1 3 3; 2 3 3")
-	clustertest.WaitUntil(s.t, "the copy is removed", func() error {
-		if paths := listFiles(s.Nodes[0], "partial", "copy-*"); paths != nil {
-			return fmt.Errorf("files %v", paths)
-		}
-		return nil
+	waitForCopy := func(isExpected bool) {
+		clustertest.WaitUntil(s.t, fmt.Sprint("the existence of the copy is ", isExpected), func() error {
+			if paths := listFiles(s.Nodes[0], "partial", "copy-*"); (paths != nil) != isExpected {
+				return fmt.Errorf("files %v", paths)
+			}
+			return nil
+		})
+	}
+	waitForCopy(false)
+	var statement sync.WaitGroup
+	statement.Go(func() {
+		_, _ = s.Nodes[4].Execute(s.t, client.Request{Query: "ALTER TABLE partial REPLACE PARTITION 1 FROM partial_source SETTINGS receive_timeout = 3, distributed_ddl_task_timeout = 2"})
 	})
+	waitForCopy(true)
+	s.Nodes[4].Kill()
+	statement.Wait()
+	s.expectSums("partial", "1 3 3; 2 3 3")
+	waitForCopy(false)
 	s.run("ALTER TABLE partial REPLACE PARTITION 2 FROM partial")
 	s.expectSums("partial", "1 3 3; 2 3 3")
 }

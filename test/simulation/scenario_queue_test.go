@@ -41,7 +41,7 @@ const (
 
 var queueMutations = []mutation{
 	{"queue-drop", "drop-of-queued-insert", "the removed .* is delivered|serves other rows", []edit{{
-		"protocol/manifest/change.go", "\t\tchanged = append(changed, m.applyQueueOperation(operation)...)\n", "",
+		"protocol/manifest/change.go", "\t\tchanged = append(changed, m.applyToDerivedPartitions(operation)...)\n", "",
 	}}},
 	{"queue-backlog-report", "read-during-delivery", lacksQueued, []edit{{queueReadsPath, "return len(r.Barriers) == 0 && ", "return "}}},
 	{"queue-barrier", "read-during-delivery", lacksQueued, []edit{{queueReadsPath, "backlog.OldestIndex <= barrier.Index", "false"}}},
