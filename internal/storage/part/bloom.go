@@ -136,8 +136,8 @@ func (b *filterBuilder) build() (filterLayout, []byte) {
 		valueCount, start = max(valueCount, end-start), end
 	}
 	bucketCount := 1 + min(valueCount, maximumFilterSkew*len(b.hashes)/granuleCount)*b.bitsPerValue/(8*bucketBytes)
-	layout := filterLayout{key: b.key, pageCount: min(bucketCount, 1+bucketCount*granuleCount*bucketBytes/filterPageBytes)}
-	layout.bucketsPerPage = (bucketCount + layout.pageCount - 1) / layout.pageCount
+	layout := filterLayout{key: b.key, bucketsPerPage: min(bucketCount, max(filterPageBytes/(granuleCount*bucketBytes), 1))}
+	layout.pageCount = (bucketCount + layout.bucketsPerPage - 1) / layout.bucketsPerPage
 	pageBytes := layout.bucketsPerPage * granuleCount * bucketBytes
 	pages, start := make([]byte, layout.pageCount*pageBytes), 0
 	for granule, end := range b.granuleEnds {
