@@ -50,6 +50,7 @@ The last form runs the clients against a cluster whose machines someone else bre
 | A TTL drops only expired rows, for good | statements.md | An eighth of the batches has rows that expire 0 to 49 s after the time of their partition. All rules apply until then. Once an answer lacks them, no later one has them, unless an insert was slow or a fork of its shard came between. At the end, every fully expired partition is gone. |
 | A delete removes the matching rows of earlier inserts, no others, and for good | deletes.md | Half of each batch belongs to one of eight users, who are deleted in turn while batches are retried. Half of the reads use a projection. Only a retry of an insert that a forced restore gave up, or the replay of one held as `deleted`, may store them again. At the end every delete is done. |
 | A backup has whole inserts, each once | runbook.md, statements.md | A replica is frozen under inserts. The copy is loaded into the full table, and again after `TRUNCATE`. The result is checked as a read at the time of the freeze. |
+| `RESTORE` returns what `BACKUP` has seen, without later deletes | backups.md | The tables of tokens, streams, deletes and a view are copied in turn under faults, most with a base. A read of the copy is checked as a read that began with the `BACKUP`. Retries change nothing in it, and it has the records of exactly its consumed offsets. |
 | The cluster recovers, and nothing crashes | runbook.md | After each 30 s of faults, every node saves an insert, passes `CHECK TABLE` and gets in sync. Only a node with a flipped journal may exit. |
 
 Inserts have 1 to 800,000 rows in up to 5 partitions of 3 tables. They use the native protocol, or HTTP with Native in LZ4
