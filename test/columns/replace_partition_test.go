@@ -112,6 +112,11 @@ func testReplacementRefusals(s *session) {
 	} {
 		s.expectError("ALTER TABLE kept REPLACE PARTITION "+rest, expected)
 	}
+	s.run("CREATE TABLE computed (time DateTime, day Date MATERIALIZED toDate(time)) ENGINE = MergeTree PARTITION BY day ORDER BY time",
+		"CREATE TABLE supplied (time DateTime, day Date) ENGINE = MergeTree PARTITION BY day ORDER BY time", "INSERT INTO supplied VALUES ('2027-01-05 01:00:00', '2027-01-02')")
+	if _, err := s.selectNode().ExecuteWithRetries(s.t, client.Request{Query: "ALTER TABLE computed REPLACE PARTITION '2027-01-02' FROM supplied"}); !errcode.Is(err, errcode.IncorrectData) {
+		s.t.Errorf("error %v, expected code 117 for a row that the target cannot store", err)
+	}
 	s.expectSums("kept", "1 3 3; 2 3 3")
 	s.run("TRUNCATE TABLE kept_source", "ALTER TABLE kept REPLACE PARTITION 1 FROM kept_source SETTINGS allow_replace_partition_from_empty_source = 1")
 	s.expectSums("kept", "2 3 3")

@@ -73,7 +73,7 @@ func explainUnfinishedCopy(err error) error {
 	switch {
 	case errors.Is(err, context.DeadlineExceeded) && !errcode.IsRetryable(err):
 		return errcode.New(errcode.TableIsReadOnly, "the statement was not executed, because the copy of the partition has not finished within receive_timeout: %v", err)
-	case err == nil || errcode.IsRetryable(err) || errcode.Is(err, errcode.Unfinished) || errcode.Is(err, errcode.IncorrectData):
+	case err == nil || errcode.IsRetryable(err) || errcode.Is(err, errcode.Unfinished):
 		return errcode.New(errcode.TableIsReadOnly, "the statement was not executed, because the copy of the partition was interrupted: %v", err)
 	}
 	return err
@@ -92,10 +92,13 @@ func (x *execution) copyShards(ctx context.Context, table *schema.Table, pending
 	}
 	var rowCount atomic.Uint64
 	err = runForEach(listGroups(source), tableShard.String, func(group tableShard) (err error) {
-		for _, node := range x.config.Topology.GetReplicas(group.shard) {
+		for index, node := range x.config.Topology.GetReplicas(group.shard) {
 			var copiedCount *uint64
 			if copiedCount, err = copyPartitionMethod.Call(ctx, x.config.PeerClient, node.Name, &copyRequest{table.UUID, pending.ID}); err == nil {
 				rowCount.Add(*copiedCount)
+			}
+			if index > 0 && errcode.Is(err, errcode.IncorrectData) { // The source has changed since an earlier replica saved its copy.
+				return errcode.New(errcode.TableIsReadOnly, "%v", err)
 			}
 			if !errcode.IsRetryable(err) {
 				break
