@@ -55,6 +55,23 @@ would weaken the protection of recorded traffic, so it stays.
 
 These four were not measured one by one. The restore itself needed no change: with 30,000 parts its profile is flat.
 
+## A flood of queries
+
+With 1,000 queries a second beside a drain on eight-core machines, handshakes were 13% of the profile. Each waiting fragment has a connection, and each cancelled one closes it.
+A node also serves its waiters for a connection in order, so the staging of an insert waited behind every fragment.
+
+At most 128 fragments are now open to one node, which is what the pool keeps, and all other streams get a connection first. The gain was not measured apart from the admission of queries.
+
+| Option not built | Reason |
+| --- | --- |
+| A rate limit on the handshakes of fragments | A query that ends early, as with `LIMIT`, can close its connections. Such queries would be limited to that rate on an idle cluster. |
+| Cancellation through the session, which keeps the connection | It needs an interruptible read beneath TLS, and saves at most those 13% of a state that admission prevents. |
+
+## Result
+
+On 120 machines with 999 nodes and 30,000 parts on each replica, one wipe: writes resumed after 1.9 s in the median shard and 3.2 s in the slowest, against 10 and 30 s on 67d36b3c and other machines.
+That older build also wrote [its checkpoint first](partial-checkpoint.md), so the gain is not that of this page alone. The median steady dashboard query took 0.40 s, and `drill setup` 22 s. Handshakes were 10% of the profile of five nodes.
+
 ## Wrong guesses
 
 - That handshakes are most of the load. They were 14% of the profile in an outage of 72 local processes, and 13% among 180. Retries, heartbeats and the wakeups that both cause were more.

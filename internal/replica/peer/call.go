@@ -49,7 +49,7 @@ func (c *Client) callMethod(ctx context.Context, nodeName, methodName string, re
 }
 
 func (c *Client) callOnStream(ctx context.Context, nodeName, methodName string, request, response any) error {
-	stream, err := c.openStream(ctx, nodeName, methodName, request)
+	stream, err := c.openStream(ctx, nodeName, methodName, request, false)
 	if err != nil {
 		return err
 	}

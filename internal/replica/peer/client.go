@@ -110,6 +110,7 @@ func (c *Client) UpdateAddresses(updated *topology.Topology) {
 	for _, member := range updated.ListNodes() {
 		if node, ok := nodes[member.Name]; !ok {
 			nodes[member.Name] = &nodeState{name: member.Name, endpoint: newEndpoint(member.PeerAddress)}
+			nodes[member.Name].boundedSlots = make(chan struct{}, maxBoundedStreams)
 		} else if node.endpoint.address != member.PeerAddress {
 			node.endpoint.cancel()
 			node.endpoint = newEndpoint(member.PeerAddress)

@@ -119,11 +119,20 @@ func (m Method[Request, Response]) CallWithFewestHandshakes(ctx context.Context,
 }
 
 // StreamMethod is a call in which both sides exchange messages and raw bytes after the request.
-type StreamMethod[Request any] struct{ name string }
+type StreamMethod[Request any] struct {
+	name      string
+	isBounded bool
+}
 
 // NewStreamMethod declares a streaming method. name must be unique among all methods.
 func NewStreamMethod[Request any](name string) StreamMethod[Request] {
 	return StreamMethod[Request]{name: name}
+}
+
+// NewBoundedStreamMethod declares a streaming method whose calls can flood a node. At most maxBoundedStreams of all such methods
+// are open to one node, and the streams of other methods get a connection first. Open waits until its context ends.
+func NewBoundedStreamMethod[Request any](name string) StreamMethod[Request] {
+	return StreamMethod[Request]{name: name, isBounded: true}
 }
 
 // Handle registers serve as the handler. When it returns, its output is flushed and the caller's next read reports
@@ -158,5 +167,8 @@ func (m StreamMethod[Request]) Open(ctx context.Context, client *Client, nodeNam
 
 // OpenBuffered is like Open, but the request leaves with the stream's first output, in one system call.
 func (m StreamMethod[Request]) OpenBuffered(ctx context.Context, client *Client, nodeName string, request *Request) (*Stream, error) {
-	return client.openStream(ctx, nodeName, m.name, request)
+	if m.isBounded {
+		return client.openBoundedStream(ctx, nodeName, m.name, request)
+	}
+	return client.openStream(ctx, nodeName, m.name, request, false)
 }

@@ -11,6 +11,8 @@ const (
 	maxIdleConnectionCount = 4096
 	// maxHandshakesPerNode bounds the connection attempts of streams, so that a slower node receives fewer handshakes, not more.
 	maxHandshakesPerNode = 2
+	// maxBoundedStreams fits in the pool, so that a flood that ends closes no connection which the next one would open again.
+	maxBoundedStreams = maxIdlePerNode
 )
 
 // connectionPool holds the connections for the streams to one node.
@@ -22,8 +24,11 @@ type connectionPool struct {
 	// sweepsSinceRelease counts the sweeps since a connection last entered idle.
 	sweepsSinceRelease int
 	// waiters is the queue for the next new or released connection. It is empty unless idle is.
-	waiters        []chan acquisition
-	handshakeCount int
+	// The last boundedWaiterCount are for bounded streams.
+	waiters            []chan acquisition
+	boundedWaiterCount int
+	boundedSlots       chan struct{} // It has an element for each bounded stream that is open or waits for a connection.
+	handshakeCount     int
 }
 
 type acquisition struct {
@@ -31,9 +36,38 @@ type acquisition struct {
 	err        error
 }
 
+// removeWaiter returns the waiter at index. The caller holds the mutex of the client.
+func (p *connectionPool) removeWaiter(index int) chan acquisition {
+	waiter := p.waiters[index]
+	if index >= len(p.waiters)-p.boundedWaiterCount {
+		p.boundedWaiterCount--
+	}
+	p.waiters = slices.Delete(p.waiters, index, index+1)
+	return waiter
+}
+
+func (c *Client) openBoundedStream(ctx context.Context, nodeName, methodName string, request any) (*Stream, error) {
+	node, err := c.findNode(ctx, nodeName)
+	if err != nil {
+		return nil, newTransportError(ctx, nodeName, err, true)
+	}
+	select {
+	case node.boundedSlots <- struct{}{}:
+	case <-ctx.Done():
+		return nil, newTransportError(ctx, nodeName, ctx.Err(), true)
+	}
+	stream, err := c.openStream(ctx, nodeName, methodName, request, true)
+	if err != nil {
+		<-node.boundedSlots
+		return nil, err
+	}
+	stream.boundedSlots = node.boundedSlots
+	return stream, nil
+}
+
 // openStream leaves the request in the output buffer.
-func (c *Client) openStream(ctx context.Context, nodeName, methodName string, request any) (*Stream, error) {
-	acquired, err := c.acquireConnection(ctx, nodeName)
+func (c *Client) openStream(ctx context.Context, nodeName, methodName string, request any, isBounded bool) (*Stream, error) {
+	acquired, err := c.acquireConnection(ctx, nodeName, isBounded)
 	if err != nil {
 		return nil, newTransportError(ctx, nodeName, err, true)
 	}
@@ -54,13 +88,13 @@ func (c *Client) openStream(ctx context.Context, nodeName, methodName string, re
 	return stream, nil
 }
 
-func (c *Client) acquireConnection(ctx context.Context, nodeName string) (*connection, error) {
+func (c *Client) acquireConnection(ctx context.Context, nodeName string, isBounded bool) (*connection, error) {
 	for {
 		node, err := c.findNode(ctx, nodeName)
 		if err != nil {
 			return nil, err
 		}
-		pooled, waiter := c.popIdleOrEnqueue(node)
+		pooled, waiter := c.popIdleOrEnqueue(node, isBounded)
 		if pooled == nil {
 			return c.waitForConnection(ctx, node, waiter)
 		}
@@ -78,8 +112,7 @@ func (c *Client) waitForConnection(ctx context.Context, node *nodeState, waiter 
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if index := slices.Index(node.waiters, waiter); index >= 0 {
-			node.waiters = slices.Delete(node.waiters, index, index+1)
-			waiter <- acquisition{err: ctx.Err()}
+			node.removeWaiter(index) <- acquisition{err: ctx.Err()}
 		}
 	})
 	defer stopWatch()
@@ -102,7 +135,7 @@ func (c *Client) startHandshakes(node *nodeState) {
 				for _, waiter := range node.waiters {
 					waiter <- acquisition{err: err}
 				}
-				node.waiters = nil
+				node.waiters, node.boundedWaiterCount = nil, 0
 			}
 			node.handshakeCount--
 			c.startHandshakes(node)
@@ -111,13 +144,17 @@ func (c *Client) startHandshakes(node *nodeState) {
 }
 
 // popIdleOrEnqueue returns either an idle connection or a new waiter.
-func (c *Client) popIdleOrEnqueue(node *nodeState) (*connection, chan acquisition) {
+func (c *Client) popIdleOrEnqueue(node *nodeState, isBounded bool) (*connection, chan acquisition) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	last := len(node.idle) - 1
 	if last < 0 {
 		waiter := make(chan acquisition, 1)
-		node.waiters = append(node.waiters, waiter)
+		if isBounded {
+			node.waiters, node.boundedWaiterCount = append(node.waiters, waiter), node.boundedWaiterCount+1
+		} else {
+			node.waiters = slices.Insert(node.waiters, len(node.waiters)-node.boundedWaiterCount, waiter)
+		}
 		c.startHandshakes(node)
 		return nil, waiter
 	}
@@ -139,8 +176,7 @@ func (c *Client) releaseConnection(nodeName string, released *connection) {
 		return
 	}
 	if len(node.waiters) > 0 {
-		node.waiters[0] <- acquisition{connection: released}
-		node.waiters = node.waiters[1:]
+		node.removeWaiter(0) <- acquisition{connection: released}
 		return
 	}
 	if c.ctx.Err() != nil || len(node.idle) >= maxIdlePerNode || c.idleCount >= maxIdleConnectionCount {

@@ -172,7 +172,7 @@ func TestStreamsToFrozenNodeShareHandshakes(t *testing.T) {
 	listener.frozenCount.Store(1000)
 	var waiters []chan acquisition
 	for range 50 {
-		_, waiter := client.popIdleOrEnqueue(client.getNodes()["s1r1"])
+		_, waiter := client.popIdleOrEnqueue(client.getNodes()["s1r1"], false)
 		waiters = append(waiters, waiter)
 	}
 	for _, waiter := range waiters {

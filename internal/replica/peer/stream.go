@@ -19,13 +19,14 @@ const closeTimeout = 20 * time.Millisecond
 // they were sent. Output is buffered until Flush, until a read on the same side would block, or until
 // 32 KiB are pending. One goroutine may read while another writes, and Close interrupts both.
 type Stream struct {
-	ctx        context.Context
-	connection *connection
-	nodeName   string
-	client     *Client     // nil in a handler.
-	stopWatch  func() bool // Detaches the connection from ctx. nil in a handler.
-	isClosed   atomic.Bool
-	isBroken   atomic.Bool // The connection is closed.
+	ctx          context.Context
+	connection   *connection
+	nodeName     string
+	client       *Client       // nil in a handler.
+	stopWatch    func() bool   // Detaches the connection from ctx. nil in a handler.
+	boundedSlots chan struct{} // If not nil, Close takes one element.
+	isClosed     atomic.Bool
+	isBroken     atomic.Bool // The connection is closed.
 
 	readMutex sync.Mutex
 	frameKind frameKind // The kind of the frame that has unread payload, or 0.
@@ -233,6 +234,9 @@ func (s *Stream) checkTransport(err error) error {
 func (s *Stream) Close() error {
 	if s.client == nil || s.isClosed.Swap(true) {
 		return nil
+	}
+	if s.boundedSlots != nil {
+		defer func() { <-s.boundedSlots }() // After the release of the connection, which the next stream then finds.
 	}
 	c := s.connection
 	// The mutexes stay locked while the connection changes owner. Later calls return on isClosed.
