@@ -100,3 +100,6 @@ The rule now asks for 8 parts and an effective width, which is the square of the
 | **8 parts and a width of 4** | **0.99; 116, 233** | **0.99; 81, 151** | 2.65; 223, 339 |
 
 The other loads are unchanged. The count of 8 keeps equal inserts of 200,000 rows from an extra pass. A short flood now merges nearly every row once, where it used to leave a tenth for later.
+
+Live inserts had the same fault at 500,000 rows a second. A hundred of them fill no segment, and a few that have combined halve the gain, so they waited for pressure.
+A run of 100 parts with an effective width of 50 now merges at once. For 80 such inserts a second, that changed 1.16; 208, 276 to 1.00; 102, 192, and no other load.

@@ -90,7 +90,7 @@ type run struct {
 	totalBytes, largestBytes float64 // Including partOverheadBytes.
 	squaredBytes             float64 // The sum of the squares of the sizes.
 	rowCount                 uint64
-	fillsSegment             bool
+	isFull                   bool // It fills a segment or the width, so waiting would add nothing.
 }
 
 func (r run) getGain() float64 { return r.totalBytes / r.largestBytes }
@@ -119,7 +119,7 @@ func Select(candidates []Candidate, policy Policy) (start, end int, ok bool) {
 		// Earlier runs win unless a later one is much cheaper. Otherwise merges would leave short runs of small
 		// parts between their results.
 		isBetter := !ok || current.getCost() < best.getCost()/2 ||
-			current.fillsSegment && best.mayHoldSegmentFrom(start) && current.getCost() < best.getCost()
+			current.isFull && best.mayHoldSegmentFrom(start) && current.getCost() < best.getCost()
 		if isBetter && current.getGain() >= computeRequiredGain(candidates, current, policy) {
 			best, ok = current, true
 		}
@@ -146,7 +146,7 @@ func SelectAll(candidates []Candidate, policy Policy) iter.Seq2[int, int] {
 		}
 		for next < len(candidates) && pendingCount < policy.WorkerCount {
 			current := findRun(candidates, next, policy)
-			if next++; current.fillsSegment {
+			if next++; current.isFull {
 				if !yield(current.start, current.end) {
 					return
 				}
@@ -165,7 +165,7 @@ func findRun(candidates []Candidate, start int, policy Policy) run {
 		}
 		nextRowCount := current.rowCount + candidates[index].RowCount
 		if index-start >= segmentPartCount && current.rowCount <= SegmentRows && nextRowCount > SegmentRows && current.getEffectiveWidth() >= segmentWidth {
-			current.fillsSegment = true
+			current.isFull = true
 			return current
 		}
 		current.rowCount = nextRowCount
@@ -178,11 +178,15 @@ func findRun(candidates []Candidate, start int, policy Policy) run {
 			best = current
 		}
 	}
+	current.isFull = current.end-start == policy.MaximumWidth && current.rowCount <= SegmentRows && current.getEffectiveWidth() >= float64(policy.MaximumWidth)/2
+	if current.isFull {
+		return current
+	}
 	return best
 }
 
 func computeRequiredGain(candidates []Candidate, r run, policy Policy) float64 {
-	if r.fillsSegment {
+	if r.isFull {
 		return 0
 	}
 	byteSeconds := 0.0

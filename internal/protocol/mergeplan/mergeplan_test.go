@@ -46,6 +46,7 @@ var (
 	slowBulkIngest     = load{"flood in 120 s", 7200, time.Second / 60, func(random *rand.Rand) uint64 { return batchBytes >> (random.IntN(6) / 5) }}
 	combinedBulkIngest = load{"combined flood in 40 s", 2400, time.Second / 60, getCombinedBytes}
 	liveLoad           = load{"10 inserts/s for 2 h", 72_000, 100 * time.Millisecond, func(*rand.Rand) uint64 { return batchBytes / 2 }}
+	unevenLiveLoad     = load{"80 combined inserts/s for 100 s", 8000, time.Second / 80, func(random *rand.Rand) uint64 { return batchBytes / 2 * uint64(1+random.ExpFloat64()/2) }}
 	largeInserts       = load{"100,000 rows every 2 s for 6 h", 10_800, 2 * time.Second, func(*rand.Rand) uint64 { return 10 * batchBytes }}
 	trickle            = load{"1 small insert/10 s for 12 h", 4320, 10 * time.Second, func(*rand.Rand) uint64 { return 8000 }}
 	mixedLoad          = load{"10 mixed inserts/s for 1 h", 36_000, 100 * time.Millisecond, func(random *rand.Rand) uint64 { return 2000 << random.IntN(1+random.IntN(13)) }}
@@ -162,7 +163,7 @@ func TestAmplificationAndPartCounts(t *testing.T) {
 		maximumAmplification float64
 		maximumPeakCount     int
 	}{
-		{fastBulkIngest, 1, 300}, {slowBulkIngest, 1, 300}, {combinedBulkIngest, 1, 150}, {unevenBulkIngest, 1, 300}, {largeBulkIngest, 1, 300},
+		{fastBulkIngest, 1, 300}, {slowBulkIngest, 1, 300}, {combinedBulkIngest, 1, 150}, {unevenBulkIngest, 1, 300}, {largeBulkIngest, 1, 300}, {unevenLiveLoad, 1, 200},
 		{liveLoad, 3, 200}, {trickle, 15, 20}, {mixedLoad, 3.5, 400},
 	} {
 		s := &simulation{}
@@ -293,7 +294,7 @@ func TestForcedMergesReachOnePartInTwoPasses(t *testing.T) {
 
 // BenchmarkPolicies reports the simulations in journal/merge-selection.md.
 func BenchmarkPolicies(b *testing.B) {
-	for _, l := range []load{fastBulkIngest, slowBulkIngest, combinedBulkIngest, unevenBulkIngest, largeBulkIngest, liveLoad, largeInserts, trickle, mixedLoad} {
+	for _, l := range []load{fastBulkIngest, slowBulkIngest, combinedBulkIngest, unevenBulkIngest, largeBulkIngest, liveLoad, unevenLiveLoad, largeInserts, trickle, mixedLoad} {
 		for _, policy := range []mergeplan.Policy{
 			{MaximumWidth: 4}, {MaximumWidth: 10}, {MaximumWidth: 30}, {}, {AgeScale: 3 * time.Second}, {MaximumWidth: 300, TargetPartCount: 900},
 		} {
