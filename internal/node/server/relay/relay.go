@@ -106,7 +106,7 @@ func (r *Relay) Send(ctx context.Context, insert *ingest.Insert, admission *inge
 	}
 	shardNumber, origin := insert.BeginRelay(admission)
 	startTime := time.Now()
-	nodeName := r.replicas.selectReplica(r.config.Topology.GetReplicas(shardNumber))
+	nodeName := r.selectBuilder(shardNumber, insert.Table().ShardCount)
 	admission.RecordStage(insertstage.Select, startTime)
 	if nodeName == "" {
 		unreachableInserts.Inc()
