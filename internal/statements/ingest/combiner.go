@@ -128,9 +128,6 @@ type combiner struct {
 	maxRunningCount int                    // For each queue.
 	saveBatch       func([]*commitRequest) // Sets the outcome of each request.
 	countIdleCores  func() int
-	isSaturated     func() bool
-	getDemand       func() float64
-	replica         int
 
 	mutex  sync.Mutex
 	queues map[queueKey]*queue
@@ -199,7 +196,7 @@ func (c *combiner) startBatches(key queueKey, q *queue) {
 		q.timer.Stop()
 	}
 	for len(q.requests) > 0 && q.runningCount < c.maxRunningCount {
-		if remainingDelay := c.getExperimentDelay(key, q); remainingDelay > 0 && !c.canUseIdleCore(q) {
+		if remainingDelay := q.getStartDelay(key.lane); remainingDelay > 0 && !c.canUseIdleCore(q) {
 			c.startTimer(key, q, remainingDelay)
 			return
 		}

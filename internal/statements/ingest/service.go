@@ -182,13 +182,6 @@ func New(config Config) (*Service, error) {
 	})
 	s.lateForwardTimeout = defaultLateForwardTimeout
 	s.combiner = combiner{maxRunningCount: 2 * int(coreCount), saveBatch: s.saveBatch, countIdleCores: s.scheduler.CountIdleSlots, queues: map[queueKey]*queue{}}
-	s.combiner.getDemand, s.combiner.replica = s.scheduler.GetDemand, int(config.NodeName[len(config.NodeName)-1]-'1')
-	s.combiner.isSaturated = func() bool {
-		s.bulkLane.memory.mutex.Lock()
-		count := len(s.bulkLane.memory.waiters)
-		s.bulkLane.memory.mutex.Unlock()
-		return count+s.scheduler.GetLoad(scheduler.Bulk).WaitingCount >= 2
-	}
 	forwardMethod.Handle(config.PeerServer, s.handleForward)
 	return s, nil
 }

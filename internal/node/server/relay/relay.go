@@ -106,7 +106,7 @@ func (r *Relay) Send(ctx context.Context, insert *ingest.Insert, admission *inge
 	}
 	shardNumber, origin := insert.BeginRelay(admission)
 	startTime := time.Now()
-	nodeName := r.selectBuilder(shardNumber, insert.Table().ShardCount)
+	nodeName := r.replicas.selectReplica(r.config.Topology.GetReplicas(shardNumber))
 	admission.RecordStage(insertstage.Select, startTime)
 	if nodeName == "" {
 		unreachableInserts.Inc()

@@ -9,11 +9,9 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/replica/peer"
-	"lodestone.example/lodestone.git/internal/statements/ingest"
 )
 
 const (
@@ -30,32 +28,10 @@ const (
 var loadMethod = peer.NewMethod[struct{}, int64]("relay.load")
 
 func (r *Relay) handleLoad(context.Context, *struct{}) (*int64, error) {
-	load := r.loadBytes.Load()
 	if r.config.FindFasterReplica() != "" {
-		load += slowReplicaBytes
+		return new(r.loadBytes.Load() + slowReplicaBytes), nil
 	}
-	if ingest.GetVariant() == 3 && scheduler.Default.GetLoad(scheduler.Bulk).WaitingCount >= 1 {
-		load += saturatedBytes
-	}
-	return &load, nil
-}
-
-const saturatedBytes = 1 << 45
-
-func (r *Relay) selectBuilder(shardNumber, shardCount int) string {
-	best := r.replicas.selectReplica(r.config.Topology.GetReplicas(shardNumber))
-	load := best.sizeBytes % slowReplicaBytes
-	if load < saturatedBytes && (ingest.GetVariant() != 2 || load < 12<<20) {
-		return best.nodeName
-	}
-	if ingest.GetVariant() == 2 {
-		return ""
-	}
-	other := r.replicas.selectReplica(r.config.Topology.GetReplicas(shardNumber%shardCount + 1))
-	if other.nodeName != "" && other.sizeBytes < min(load, saturatedBytes) {
-		return other.nodeName
-	}
-	return best.nodeName
+	return new(r.loadBytes.Load()), nil
 }
 
 // replicaMonitor probes the replicas of other shards.
@@ -85,7 +61,7 @@ func (m *replicaMonitor) startProbe(nodeName string) <-chan singleflight.Result 
 }
 
 // selectReplica returns the less loaded of two random replicas, or "" if neither answers. A slow machine therefore builds fewer parts.
-func (m *replicaMonitor) selectReplica(nodes [topology.ReplicaCount]topology.Node) replicaLoad {
+func (m *replicaMonitor) selectReplica(nodes [topology.ReplicaCount]topology.Node) string {
 	replicas := slices.DeleteFunc(nodes[:], func(node topology.Node) bool { return m.peers.IsSuspected(node.Name) })
 	var probes [2]<-chan singleflight.Result
 	for index, replica := range rand.Perm(len(replicas))[:min(len(replicas), len(probes))] {
@@ -101,13 +77,13 @@ func (m *replicaMonitor) selectReplica(nodes [topology.ReplicaCount]topology.Nod
 		case result = <-probes[1]:
 			probes[1] = nil
 		case <-grace:
-			return best
+			return best.nodeName
 		}
 		if load, hasAnswered := result.Val.(replicaLoad); hasAnswered && (best.nodeName == "" || load.sizeBytes < best.sizeBytes) {
 			best, grace = load, time.After(probeGrace)
 		}
 	}
-	return best
+	return best.nodeName
 }
 
 // cancelIfSilent calls cancel if the node stops answering before ctx ends. All inserts that wait for a node share its probes.
