@@ -58,3 +58,38 @@ Zen 5 machines. All rows were verified.
 | Coordinators; generators | 50%; 58% idle |
 
 So there are two limits at about the same rate. The slowest shard is saturated, and each connection needs it for every 40th insert. Without it, 1,280 connections with 0.27 s for an insert would reach 44 million rows/s.
+
+## Rules for batches
+
+The table suggested two remedies: less work for the slowest shard, and less waiting in the others. **None of these rules was kept**, because no gain exceeded the noise. 8d983a14 has all but the last.
+
+| Rule | 12 shards, one beside a busy loop: time to current, s; CPU-seconds per million rows | 40 shards: million rows/s in its windows |
+| --- | --- | --- |
+| As before | 56.8; 2.57 | 36.5, 34.6, 30.6, 28.5 |
+| Hold a batch for up to 1 s while inserts wait for a core or for memory | 53.8; 2.45 | 36.3, 34.2, 35.0, 27.6 |
+| That, and start it after 20 ms, or 50 on 40 shards, while a core is idle | 53.7; 2.65 | 39.7, 41.9, 34.9, 33.2 |
+| The receiving node builds the part if both probed replicas have 12 MiB of inserts. | 50.5; 2.34 | 36.7, 33.8, 30.5, 21.6 |
+| Hold, and let the next shard's replicas build for a saturated one | Not valid | 38.8, 40.0, 35.7, 30.1, 18.2 |
+| Hold, and let one replica build at a time, for 100 ms | 71.9; 2.68 | Not run. It ignores which replica is slow. |
+
+Each 12-shard figure is one run of 45 million rows for each shard. The same machines then took 58.7 s **without any queries**, so other tenants outweighed the rules.
+A second series on them was lost: my fixed schedule started most runs before their table existed, and I returned the machines before their samples had been copied.
+
+On 40 shards the rules therefore took turns within one drain of 180 million rows for each shard, for 10 s each and in mirrored order. The third rule's windows were earlier than the others', and 2 to 10% above their neighbors, for about 5% more CPU time.
+The trend within that drain was larger than any difference, and was the real finding: [uneven batches defeated the merge planner](merge-selection.md#uneven-batches).
+
+| Also tried on 12 shards, with the hold and without queries | Time to current, s | |
+| --- | ---: | --- |
+| 96 connections for each shard | 68.9 | Inserts were queued around the slow shard, and the smaller parts made the leaders pace them. |
+| `GOGC=400` | 56.4 | 370 MB more memory |
+
+**Wrong guess: that the closed loop was the limit and the idle 30% could be had by waiting less.** Every stage that computes or sends became slower by about as much as the wait became shorter. With two cores, one of them half used by the network, little of that idle time can be used without a queue.
+
+## Eight cores: 9c674a97
+
+4 shards of Zen 3 machines, and two generators, with `--rollup --backlog-rows 120000000 --live-rate 500000 --connections 64 --attempt-timeout 3s`. One zone was frozen from 22 to 34 s. Rows were not verified.
+
+| Campaign queries a second | Result |
+| --- | --- |
+| None | 3.5 million rows/s for each shard, with the nodes 45% idle, and 2.8 million in the freeze. The backlog was acknowledged after 52 s, and current after 54 to 72 s. The tail was one merge of 83 million rows, which takes one core for 27 s. |
+| 1,000 | **A collapse** to 0.25 million rows/s, until both generators ran out of memory. Descheduled scans counted as blocked, so up to 48 ran on 8 cores. Each waiting fragment opened a connection, and handshakes took 13% of the CPU time. |
