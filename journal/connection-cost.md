@@ -17,7 +17,7 @@ connections of each second, on 72 and 180 local processes, showed what such an i
 
 The counts of rounds and probes follow from the constants. In a cold start of 24 shards, the calls that ask for a leader fell from 57,000 to 21,000 in the first 8 s, with the
 delegate and the slower retries. In the outage of a rollback, the delegate's cache and the longer minimum interval took them from about 7,800 to 3,600 a second.
-Both runs had the thresholds of 333 shards.
+Each figure is one run on five shared cores, of a build whose thresholds were lowered to that size.
 
 ## Options for the discovery
 
