@@ -57,6 +57,10 @@ In the last case every disk that knew of the first restore can be gone, so only 
 leaves a shard that answers without the record, and one that is repeated leaves records without a loss. So the leader records a position, and calls no token absent before that.
 Voiding those parts without a question would be exact, but would send a whole shard through salvage after any later `--from-parts`.
 
+**The history check then lost one partition of a batch, in two runs on a slow disk.** The second kept its logs. A retry had rewritten a dropped partition after a change of the columns,
+so the held files had two identities with one token. The lookup in the other home sent both in one request, where the second counts as a duplicate of the first. It was listed as `equal`,
+and the check's operator discarded it. Each request now has distinct tokens. The simulator sends each lookup by itself, and so could not show that.
+
 Open: after an abandoned growth, a new one with another count can give a token a home other than the shard that has it.
 
 ## A held batch could not be replayed

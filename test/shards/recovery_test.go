@@ -1,9 +1,11 @@
 package shards
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
@@ -68,6 +70,44 @@ func (f *fixture) forkShard(shard int) {
 	f.waitForCommand("restore --assume-lost "+replicas[0].Name, 0, "")
 }
 
+// replayAndDiscardEqual repeats the replay, which another shard's replay or salvage can interrupt, until the table has expectedRowCount.
+// expectedHeld says how many inserts are then held because another home has them.
+func (f *fixture) replayAndDiscardEqual(expectedRowCount int, expectedHeld string) {
+	f.t.Helper()
+	clustertest.WaitUntil(f.t, "only equal inserts are held", func() error {
+		_, output := f.runCommand("salvage replay --all")
+		if rowCount := f.query("SELECT count() FROM events"); rowCount != fmt.Sprint(expectedRowCount) || !strings.Contains(output, "Held: "+expectedHeld) {
+			return fmt.Errorf("the table has %s rows, expected %d: %s", rowCount, expectedRowCount, output)
+		}
+		return nil
+	})
+	f.waitForCommand("salvage discard --all --reason equal", 0, "")
+	f.waitUntilHealthy()
+}
+
+// The retry has rewritten a dropped partition from other input bytes, so the files have two identities with one token.
+func TestReplayWritesBothAttemptsOfMovedToken(t *testing.T) {
+	f := startFixture(t, localcluster.Options{Shards: 3})
+	replicas, id := f.ListReplicas(3), findMovedIDs(1, 3, 3, 4)[0]
+	f.waitUntilHealthy()
+	clustertest.KillNodes(replicas[2])
+	f.insertRange("events", id, id+1)
+	f.query("ALTER TABLE events DROP PARTITION 1")
+	retry := buildInsert("events", id)
+	retry.Query, retry.Data = "INSERT INTO events FORMAT CSV", bytes.ReplaceAll(retry.Data, []byte("\t"), []byte(","))
+	f.node.MustExecuteWithRetries(t, retry)
+	f.GrowTo(t, 4)
+	f.query("ALTER TABLE events ADD SHARDS")
+	f.forkShard(3)
+	clustertest.StartNodes(t, replicas[0])
+	f.waitForCommand("salvage list", 2, "Held: 2 inserts")
+	if _, output := f.runCommand("salvage list"); strings.Contains(output, "equal") {
+		t.Fatalf("an attempt is listed as equal, although no other shard has the token: %s", output)
+	}
+	f.waitForCommand("salvage replay --all", 0, "")
+	f.requireResult("SELECT count(), uniqExact(half) FROM events", "2\t2")
+}
+
 // A fork loses three inserts whose tokens then move. The client repeats two of them, of which a fork of the added shard loses one.
 func TestSalvageHoldsMovedTokens(t *testing.T) {
 	f := startFixture(t, localcluster.Options{Shards: 3})
@@ -93,10 +133,7 @@ func TestSalvageHoldsMovedTokens(t *testing.T) {
 	f.waitForCommand("salvage replay --all", 2, "shard 4 can have retries")
 	clustertest.StartNodes(t, added[0])
 	f.waitForCommand("status", 2, "12 of 12 nodes are in sync")
-	f.waitForCommand("salvage replay --all", 2, "equal")
-	f.node.WaitForResult(t, "SELECT count() FROM events", "6")
-	f.waitForCommand("salvage discard --all --reason equal", 0, "")
-	f.waitUntilHealthy()
+	f.replayAndDiscardEqual(6, "2 inserts")
 	for _, id := range ids {
 		f.insertRange("events", id, id+1)
 	}
@@ -129,8 +166,7 @@ func TestAbandonedGrowthKeepsAndReportsRows(t *testing.T) {
 	const countRows = "SELECT count(), uniqExact(id) FROM events SETTINGS select_sequential_consistency = 1"
 	f.requireResult(countRows, "42\t21")
 	f.waitForCommand("salvage list --token "+buildInsert("", movedIDs[1]).Token, 2, "moved")
-	f.waitForCommand("salvage replay --all", 2, "equal")
-	f.waitForCommand("salvage discard --all --reason equal", 0, "")
+	f.replayAndDiscardEqual(44, "1 insert")
 	f.requireResult(countRows, "44\t22")
 	f.insertRange("events", 0, 20)
 	for _, id := range movedIDs {
@@ -160,7 +196,6 @@ func TestSecondForcedRestoreListsMovedTokens(t *testing.T) {
 	clustertest.StartNodes(t, replicas...)
 	f.waitForCommand(fmt.Sprintf("restore --assume-lost %s --assume-lost %s", replicas[1].Name, replicas[2].Name), 3, "can have been stored again in another shard")
 	f.waitForCommand("restore --table default.events --omit-unproven 0,1", 0, "")
-	f.waitForCommand("salvage replay --all", 2, "equal")
-	f.waitForCommand("salvage discard --all --reason equal", 0, "")
+	f.replayAndDiscardEqual(4, "1 insert")
 	f.requireResult("SELECT count(), uniqExact(id) FROM events", "4\t2")
 }

@@ -46,6 +46,21 @@ func (g *groupClient) checkLaterHomes(ctx context.Context, lookups []retryLookup
 // findInHome returns those of lookups whose insert their home has, wholly or partly. It commits an entry without rows, so that a deposed leader
 // cannot answer. Other values under a token are no match, because inserts that name their shards can share one.
 func (g *groupClient) findInHome(ctx context.Context, table *schema.Table, lookups []retryLookup) (matches []retryLookup, err error) {
+	// Two attempts with one token can differ in their hashes. In one request, the second would be a duplicate of the first, although that is absent.
+	var distinct, repeated []retryLookup
+	hasID := map[schema.BlockID]bool{}
+	for _, lookup := range lookups {
+		if hasID[lookup.block.ID] {
+			repeated = append(repeated, lookup)
+		} else {
+			distinct, hasID[lookup.block.ID] = append(distinct, lookup), true
+		}
+	}
+	if lookups = distinct; repeated != nil {
+		if matches, err = g.findInHome(ctx, table, repeated); err != nil {
+			return nil, err
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, equalRowsTimeout)
 	defer cancel()
 	blocks, isPartial := make([]shard.Block, len(lookups)), make([]bool, len(lookups))
