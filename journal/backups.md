@@ -39,6 +39,10 @@ Each record names the previous one, so a gap is found. A lost tail is found only
 A restored table inherits the directory of its deletes, so that a delete after a disaster also covers the older backups. But a copy under another name is often a
 scratch table, and its deletes must not remove rows from later restores of the original. So a record applies only if it has the table name that the backup has, or comes from the table itself.
 
+A view derives rows from the inserts that arrive between its archive and the copy. The first version ignored that: an erased key of the target returned, and a delete of the source
+lowered the view's counts. An archive and then the deletes in the published tables would be exact, but a crash between them would leave erased rows visible. So such a restore is refused.
+Under constant inserts, that is every restore of a view whose tables had a delete since the backup.
+
 ## The library
 
 `gocloud.dev/blob` v0.46 would have kept the version of gRPC, but it maps every error whose text contains "301" to `NotFound`, and a key can contain that. With v0.51 the executable grew from 69 to 79.5 MB.

@@ -26,6 +26,7 @@ func TestStatementsOnThreeShards(t *testing.T) {
 	f.runSubtest("records", func(f *fixture) { testDeletesThatCannotBeApplied(f, otherDirectory) })
 	f.runSubtest("views", testDatabaseWithViews)
 	f.runSubtest("changed", testChangedTableIsRestored)
+	f.runSubtest("erasure", testDeletesOfViews)
 	f.runSubtest("columns", testChangedColumnsAndPartitions)
 	f.runSubtest("partitions", testPartitions)
 	f.runSubtest("damage", testDamagedObjects)
@@ -223,6 +224,41 @@ func testDatabaseWithViews(f *fixture) {
 		f.requireError("INSERT INTO "+database+".t SETTINGS insert_deduplication_token = 'batch-7' FORMAT TabSeparated\n"+string(formatBatch(7)), errcode.BadArguments)
 		f.requireResult(query, "211\t271\t121")
 		f.requireResult("SELECT count() FROM "+database+".everywhere WHERE user = 'person-1@mail.example' SETTINGS force_optimize_projection = 1", "24")
+	}
+}
+
+func testDeletesOfViews(f *fixture) {
+	deleteFromView := func(day int) {
+		name := f.runQuery("SELECT name FROM system.tables WHERE database = 'erasure' AND name LIKE '.inner%'")
+		f.runStatements(fmt.Sprintf("DELETE FROM erasure.`%s` WHERE day = %d", name, day))
+	}
+	f.runStatements("CREATE TABLE erasure.t "+eventColumns,
+		"CREATE MATERIALIZED VIEW erasure.v ENGINE = SummingMergeTree ORDER BY day AS SELECT day, count() AS events FROM erasure.t GROUP BY day")
+	f.insertBatches("erasure.t", 0, 1)
+	f.runStatements("BACKUP DATABASE erasure TO File('idle')", "DROP DATABASE erasure ON CLUSTER '{cluster}'", "RESTORE DATABASE erasure FROM File('idle')")
+	deleteFromView(1) // The restore has given the inner table another name.
+	f.runStatements("RESTORE DATABASE erasure AS erasure2 FROM File('idle')")
+	f.requireResult("SELECT arraySort(groupUniqArray(day)), sum(events) FROM erasure2.v", "[0,2]\t20")
+
+	// A backup has inserts after its archive only if one arrives in between.
+	for attempt := 0; ; attempt++ {
+		path := fmt.Sprint("busy", attempt)
+		f.runStatements(fmt.Sprintf("BACKUP DATABASE erasure TO File('%s') SETTINGS id = '%[1]s' ASYNC", path))
+		for batch := 1000 * attempt; f.runQuery("SELECT status FROM system.backups WHERE id = '"+path+"'") == "CREATING_BACKUP"; batch++ {
+			f.insertBatches("erasure.t", batch, batch+1)
+		}
+		root, err := os.ReadFile(f.listFiles(path, ".backup")[0])
+		require.NoError(f.t, err)
+		if !strings.Contains(string(root), "has_unarchived_inserts") {
+			if attempt == 50 {
+				f.t.Fatal("no backup has an insert after its archive")
+			}
+			continue
+		}
+		deleteFromView(2)
+		f.requireError("RESTORE DATABASE erasure AS erasure3 FROM File('"+path+"')", errcode.CannotRestoreTable, "took inserts during the backup")
+		f.runStatements("RESTORE TABLE erasure.t AS erasure3.t FROM File('" + path + "')")
+		return
 	}
 }
 

@@ -220,11 +220,12 @@ func (c *creation) copyVersions(ctx context.Context, tables []*ddl.Table, record
 			return nil
 		}
 		copied.Placements = stream.ListPlacementOperations(definition.Streams)
-		copied.Horizon = rules.NewHorizon(definition.UUID, ddl.GetName(definition).String(), definition.Version, recorded[definition.UUID])
+		copied.Horizon = rules.NewHorizon(definition.UUID, c.getRecordedName(definition), definition.Version, recorded[definition.UUID])
 		var requests []transferRequest
 		requests, reports[index], err = c.runOnShards(ctx, definition, uploadMethod, func(shard int) transferRequest {
 			return c.createUploadRequest(definition, shard, copied.PartitionIDs)
 		})
+		copied.HasUnarchivedInserts = slices.ContainsFunc(reports[index], func(report transferReport) bool { return report.HasUnarchivedInserts })
 		for _, request := range requests {
 			copied.ShardDirectories = append(copied.ShardDirectories, request.Directory)
 		}

@@ -42,6 +42,37 @@ func getDeleteKey(table *schema.Table, id rules.DeleteID) string {
 	return fmt.Sprintf("%s%s.%d", getDeletesPrefix(table), id.TableUUID, id.Version)
 }
 
+// getRecordedName returns the name by which a delete of table is matched with backups. That of an inner table changes with each restore.
+func (s *Service) getRecordedName(table *schema.Table) string {
+	for _, view := range s.Catalog.GetState().ListViewsTo(table.UUID) {
+		if view.View.OwnsTarget {
+			return ddl.GetName(view).String()
+		}
+	}
+	return ddl.GetName(table).String()
+}
+
+// checkDeletesOfViews fails if a restored view would derive rows from inserts after its archive, and a delete has followed. A delete of the
+// target would miss those rows, and one of the source would remove rows before the view has counted them.
+func checkDeletesOfViews(objects []ddl.RestoredObject, tables []restoredTable) error {
+	byUUID := map[string]restoredTable{}
+	for _, table := range tables {
+		byUUID[table.Record.Definition.UUID] = table
+	}
+	for _, object := range objects {
+		view := object.Source.Definition
+		if view.View == nil {
+			continue
+		}
+		source, isStored := byUUID[view.View.SourceUUID]
+		if isStored && source.HasUnarchivedInserts && len(source.deleteKeys)+len(byUUID[view.View.TargetUUID].deleteKeys) > 0 {
+			return errcode.New(errcode.CannotRestoreTable, "the source of the view %s took inserts during the backup, and a later DELETE of its source or target cannot "+
+				"be applied to those; restore the tables without the view, or use SETTINGS allow_deleted_rows = 1, and then repeat the DELETE statements since the backup", ddl.GetName(view))
+		}
+	}
+	return nil
+}
+
 // listDeletes returns the deletes of the lineage of table that store has.
 func listDeletes(ctx context.Context, store *objectstore.Store, table *schema.Table, backupID string) (ids []rules.DeleteID, hasMarker bool, _ error) {
 	ctx, cancel := limitRequest(ctx, store)
@@ -79,7 +110,7 @@ func (s *Service) recordDeletesIn(ctx context.Context, table *ddl.Table, destina
 			continue
 		}
 		record := deleteRecord{Time: time.Unix(d.UnixTime, 0).UTC(), PartitionID: d.PartitionID, Delete: rules.Delete{
-			DeleteID: rules.DeleteID{TableUUID: definition.UUID, Version: d.Version}, PreviousVersion: previousVersion, TableName: ddl.GetName(definition).String(),
+			DeleteID: rules.DeleteID{TableUUID: definition.UUID, Version: d.Version}, PreviousVersion: previousVersion, TableName: s.getRecordedName(definition),
 		}}
 		if previousVersion = d.Version; d.Version <= definition.Deletes.FinishedVersion {
 			continue

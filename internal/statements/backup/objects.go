@@ -44,6 +44,8 @@ type tableBackup struct {
 	PartitionIDs []string           `json:"partition_ids,omitempty"` // Nil means all.
 	Placements   []stream.Operation `json:"placements,omitempty"`
 	Horizon      rules.Horizon      `json:"horizon,omitzero"`
+	// HasUnarchivedInserts says that a view of the table can derive rows from its parts, which the parts of the target lack.
+	HasUnarchivedInserts bool `json:"has_unarchived_inserts,omitempty"`
 	// ShardDirectories has, for each shard, the directory of its shardList and its new files, within the backup.
 	ShardDirectories []string `json:"shard_directories,omitempty"`
 }

@@ -86,6 +86,9 @@ func (r *statementRun) planRestore(ctx context.Context, stored *root) (publicati
 		}
 		publication.Objects = append(publication.Objects, object)
 	}
+	if err := checkDeletesOfViews(publication.Objects, tables); err != nil {
+		return nil, nil, err
+	}
 	// As in ClickHouse, a missing database is created also for a single table.
 	for _, object := range publication.Objects {
 		if !strings.HasPrefix(object.Name.Name, ddl.InnerTablePrefix) {

@@ -49,7 +49,7 @@ type transferRequest struct {
 type transferReport struct {
 	StepCount                                                    uint64 // Rises with any progress.
 	FileCount, SizeBytes, TransferredFileCount, TransferredBytes uint64
-	IsDone                                                       bool
+	HasUnarchivedInserts, IsDone                                 bool
 }
 
 var (
@@ -61,8 +61,9 @@ var (
 type transfer struct {
 	*transferRequest
 	Progress
-	backup    location
-	stepCount atomic.Uint64
+	backup               location
+	stepCount            atomic.Uint64
+	hasUnarchivedInserts atomic.Bool
 }
 
 func (t *transfer) reportStep() { t.stepCount.Add(1) }
@@ -70,7 +71,7 @@ func (t *transfer) reportStep() { t.stepCount.Add(1) }
 func (t *transfer) createReport() transferReport {
 	return transferReport{
 		StepCount: t.stepCount.Load(), FileCount: t.FileCount.Load(), SizeBytes: t.SizeBytes.Load(),
-		TransferredFileCount: t.TransferredFileCount.Load(), TransferredBytes: t.TransferredBytes.Load(),
+		TransferredFileCount: t.TransferredFileCount.Load(), TransferredBytes: t.TransferredBytes.Load(), HasUnarchivedInserts: t.hasUnarchivedInserts.Load(),
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -66,6 +67,12 @@ func (s *Service) uploadShard(ctx context.Context, t *transfer) error {
 	err = runForEach(ctx, concurrentFileCount, len(files), func(ctx context.Context, index int) (err error) {
 		if list.Parts[index], err = t.storePart(ctx, export, files[index], baseParts); err != nil {
 			return err
+		}
+		if export.Table.IsRollupSource() {
+			isUnarchived, err := files[index].MapInserts(func(insert part.Insert) bool { return !export.Table.IsArchived(insert.TableVersion) })
+			if err != nil || slices.Contains(isUnarchived, true) {
+				t.hasUnarchivedInserts.Store(true)
+			}
 		}
 		t.reportStep()
 		t.FileCount.Add(1)
