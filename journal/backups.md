@@ -64,7 +64,7 @@ Its `fileblob` does not sync, so `storage/objectstore` does. The S3 client is bu
 | During a `BACKUP` | 15.8 | 392 | 952 |
 | During a `RESTORE` | 17.4 | 2,980 | 967 |
 
-After that run, the temporary files of a restore got the stepwise writeback of other files, because their dirty pages were the likely cause of the slowest insert, and an upload reads its part once instead of twice.
+After that run, the temporary files of a restore got the stepwise writeback of other files, because their dirty pages were the likely cause of the slowest insert, and an upload reads its part once instead of twice. The gain of neither was measured.
 
 With SeaweedFS and the cluster on three busy cores, 2,000 parts of 100 rows took 15 s to back up, 0.8 s with an unchanged base, and 13 s to restore.
 
