@@ -12,6 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/storage/merge"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -57,7 +58,7 @@ func (g *group) rewriteFile(ctx context.Context, file inventory.File, effect str
 func (g *group) waitForReplacedFiles(ctx context.Context, partitionID string) error {
 	for _, name := range g.files.ListDirectory(partstore.PartsDirectory) {
 		file, isPart := inventory.ParseFileName(name)
-		for isPart && (partitionID == "" || file.Partition == partitionID) && g.isAwaitingDeletion(file) {
+		for isPart && manifest.SelectsPartition(partitionID, file.Partition) && g.isAwaitingDeletion(file) {
 			if !wait.Sleep(ctx, removalPollInterval) {
 				return fmt.Errorf("a running statement or a slow disk keeps the replaced part %s: %w", file.PartName(), ctx.Err())
 			}

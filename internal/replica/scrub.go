@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/diskbudget"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -68,7 +69,7 @@ func (g *group) appendMissingParts(results []CheckResult, partitionID string) []
 		hasFailed[result.PartName] = !result.Passed
 	}
 	for missing := range g.machine.Inventory().IterateMissing {
-		if name := missing.GetName(missing.Partition); !hasFailed[name] && (partitionID == "" || missing.Partition == partitionID) {
+		if name := missing.GetName(missing.Partition); !hasFailed[name] && manifest.SelectsPartition(partitionID, missing.Partition) {
 			results = append(results, CheckResult{PartName: name, Message: "the replica lacks the part"})
 		}
 	}
@@ -94,7 +95,7 @@ func (g *group) verifyFiles(ctx context.Context, partitionID string, throttle fu
 	for one := range slices.Chunk(files, 1) {
 		var handles []*part.File
 		g.runLocked(func() {
-			if (partitionID == "" || one[0].Partition == partitionID) && g.isServed(one[0]) {
+			if manifest.SelectsPartition(partitionID, one[0].Partition) && g.isServed(one[0]) {
 				handles = g.files.Pin(one)
 			}
 		})

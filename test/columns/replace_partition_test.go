@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -77,6 +78,9 @@ func testStatementsCoverCopy(s *session) {
 	s.expectSums("days", "1 4 106; 2 3 6")
 	s.run("SYSTEM SYNC REPLICA ON CLUSTER '{cluster}' days", onCluster+"FREEZE PARTITION 1 WITH NAME 'one'")
 	s.expectResult("SELECT partition, partition_id, sum(rows) FROM clusterAllReplicas('{cluster}', system.parts) WHERE table = 'days' AND active AND partition_id = '1' GROUP BY ALL", "1 1 12")
+	if checked := s.send(client.Request{Query: "CHECK TABLE days PARTITION 2 SETTINGS check_query_single_value_result = 0"}).Text(); !strings.HasPrefix(checked, "copy-") {
+		s.t.Errorf("CHECK TABLE returned %q, expected the copied parts", checked)
+	}
 	s.run("ALTER TABLE days DETACH PARTITION 1")
 	s.expectSums("days", "2 3 6")
 	s.run("ALTER TABLE days ATTACH PARTITION 1", "ALTER TABLE days DELETE IN PARTITION 1 WHERE id = 1", "OPTIMIZE TABLE days PARTITION 1 FINAL")
@@ -150,10 +154,15 @@ func testInterruptedReplacement(s *session) {
 	}
 	waitForCopy(false)
 	var statement sync.WaitGroup
+	var isStopped atomic.Bool
+	defer func() { isStopped.Store(true); statement.Wait() }()
 	statement.Go(func() {
-		_, _ = s.Nodes[4].Execute(s.t, client.Request{Query: "ALTER TABLE partial REPLACE PARTITION 1 FROM partial_source SETTINGS receive_timeout = 3, distributed_ddl_task_timeout = 2"})
+		for !isStopped.Load() { // On busy cores, an attempt can end before it has copied a row.
+			_, _ = s.Nodes[4].Execute(s.t, client.Request{Query: "ALTER TABLE partial REPLACE PARTITION 1 FROM partial_source SETTINGS receive_timeout = 3, distributed_ddl_task_timeout = 2"})
+		}
 	})
 	waitForCopy(true)
+	isStopped.Store(true)
 	s.Nodes[4].Kill()
 	statement.Wait()
 	s.expectSums("partial", "1 3 3; 2 3 3")
