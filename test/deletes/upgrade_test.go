@@ -3,8 +3,10 @@ package deletes
 import (
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
@@ -28,4 +30,19 @@ func TestUpgradedTableKeepsItsTTLUntilModified(t *testing.T) {
 	f.run("ALTER TABLE t MODIFY TTL time + toIntervalDay(days)")
 	f.node.WaitForResult(t, "SELECT days FROM t", "60000")
 	f.waitForNoTrace("expired-1")
+}
+
+// A node with an empty disk learns the cluster format version from the catalog, so its own version proves nothing.
+func TestNodeWithoutCatalogDoesNotAskForFinalization(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	clustertest.KillNodes(f.Nodes...)
+	require.NoError(t, f.node.Erase())
+	clustertest.StartNodes(t, f.node)
+	const statement = "DELETE FROM events WHERE user_id = 1"
+	if _, err := f.node.Execute(t, client.Request{Query: statement}); !errcode.Is(err, errcode.TableIsReadOnly) {
+		t.Errorf("%s\n  error %v\n  expected the retryable code %d", statement, err, errcode.TableIsReadOnly)
+	}
+	clustertest.StartNodes(t, f.Nodes[1:]...)
+	f.run(statement)
 }

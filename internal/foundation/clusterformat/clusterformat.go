@@ -9,7 +9,11 @@
 // and never from the version of its reader.
 package clusterformat
 
-import "lodestone.example/lodestone.git/internal/foundation/errcode"
+import (
+	"errors"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+)
 
 // Version is a cluster format version. The numbers are stored.
 type Version uint32
@@ -34,11 +38,13 @@ func (s Source) Get() Version {
 	return s()
 }
 
+// ErrNotFinalized is the cause of every error of Require.
+var ErrNotFinalized = errors.New("upgrade every node, and run `lodestone upgrade finalize`")
+
 // Require returns an error that names feature and the command to run, unless v is at least required.
 func (v Version) Require(required Version, feature string) error {
 	if v >= required {
 		return nil
 	}
-	return errcode.New(errcode.NotImplemented, "%s needs cluster format version %d, and this cluster has version %d: "+
-		"upgrade every node, and run `lodestone upgrade finalize`", feature, required, v)
+	return errcode.New(errcode.NotImplemented, "%s needs cluster format version %d, and this cluster has version %d: %w", feature, required, v, ErrNotFinalized)
 }

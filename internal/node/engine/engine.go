@@ -145,7 +145,7 @@ func (e *Engine) Execute(ctx context.Context, session *Session, statement sql.St
 	}
 	stopProgress := x.startProgress()
 	defer stopProgress()
-	err = e.runProcess(ctx, x.process, func(ctx context.Context) error { return x.execute(ctx, statement) })
+	err = e.runProcess(ctx, x.process, func(ctx context.Context) error { return e.confirmFormatError(ctx, x.execute(ctx, statement)) })
 	return x.result, err
 }
 

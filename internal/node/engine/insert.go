@@ -72,7 +72,7 @@ func (x *execution) beginInsert(ctx context.Context, statement *sql.Insert) (ins
 		insert, err = x.config.Ingest.Begin(ctx, table, options)
 		return true, err
 	})
-	return insert, err
+	return insert, x.confirmFormatError(ctx, err)
 }
 
 // allowsDeduplication reports whether the settings let table recognize statement by its content.

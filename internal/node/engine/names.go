@@ -3,9 +3,11 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
@@ -34,6 +36,19 @@ func (e *Engine) retryWithNewerCatalog(ctx context.Context, attempt func() (isRe
 		}
 		codes = []errcode.Code{errcode.MetadataMismatch} // The other errors are final once the catalog is confirmed.
 	}
+}
+
+// confirmFormatError returns err, unless it asks for a finalization that the confirmed catalog has or can have. The error is then
+// retryable: a node with an empty disk, or one that was down during the finalization, has the previous version until it receives the catalog.
+func (e *Engine) confirmFormatError(ctx context.Context, err error) error {
+	if !errors.Is(err, clusterformat.ErrNotFinalized) {
+		return err
+	}
+	state, confirmError := e.config.Catalog.ConfirmAfterError(ctx, err)
+	if confirmError == nil && state.FormatVersion >= clusterformat.Current {
+		return errcode.New(errcode.TableIsReadOnly, "node %s had not yet received cluster format version %d; repeat the statement", e.node.Name, state.FormatVersion)
+	}
+	return cmp.Or(confirmError, err)
 }
 
 // CheckDatabase returns an error unless the database exists.
