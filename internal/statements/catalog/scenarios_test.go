@@ -145,7 +145,11 @@ func (s script) mustExecute(n *simulatedNode, kind statementKind) {
 }
 
 func (s script) requireRefusal(n *simulatedNode, expectedText string) {
-	if executed := s.execute(n, addColumnKind); !executed.isRefused() || !strings.Contains(executed.err.Error(), expectedText) {
+	s.requireRefusalOf(n, addColumnKind, expectedText)
+}
+
+func (s script) requireRefusalOf(n *simulatedNode, kind statementKind, expectedText string) {
+	if executed := s.execute(n, kind); !executed.isRefused() || !strings.Contains(executed.err.Error(), expectedText) {
 		s.fail("%s was not refused with %q: %v", executed.text, expectedText, executed.err)
 	}
 }
@@ -588,7 +592,8 @@ func runMigration(s script) {
 		}
 	}
 	if isHolderOmitted {
-		s.requireRefusal(s.nodes[0], "another history is on "+holder.Name)
+		s.requireRefusalOf(s.nodes[0], createKind, "another history is on "+holder.Name) // The migrated catalog lacks firstTable.
+		s.profile.hasOperator = true                                                     // Only --abandon-ddl ends the divergence.
 	}
 }
 
