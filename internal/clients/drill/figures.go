@@ -25,6 +25,7 @@ type Figures struct {
 	SecondTableP99Milliseconds        float64 `json:"second_table_insert_p99_ms"`
 	DrainQueryP99Milliseconds         float64 `json:"query_p99_drain_ms"`
 	DrainCampaignQueryP99Milliseconds float64 `json:"campaign_query_p99_drain_ms,omitempty"`
+	UnansweredCampaignQueryCount      int     `json:"unanswered_campaign_queries,omitempty"`
 	LongestStallSeconds               float64 `json:"longest_insert_stall_seconds"`
 	LongestWaitSeconds                float64 `json:"longest_batch_wait_seconds"`
 	PeakNodeMemoryBytes               int64   `json:"peak_node_memory_bytes"`
@@ -39,6 +40,7 @@ func computeFigures(report *Report) Figures {
 		SecondTableP99Milliseconds:        computeP99(report.Latencies[secondTableInsertLatency]),
 		DrainQueryP99Milliseconds:         computeP99(report.Latencies[drainQueryLatency]),
 		DrainCampaignQueryP99Milliseconds: computeP99(report.Latencies[drainCampaignQueryLatency]),
+		UnansweredCampaignQueryCount:      len(report.Latencies[unansweredCampaignQueryLatency]),
 		FaultRates:                        computeFaultRates(report),
 		StallFigures:                      computeStallFigures(report),
 	}

@@ -68,6 +68,8 @@ type shardLoad struct {
 	startUsage Usage
 	// drainedRows counts the acknowledged rows of the backlog.
 	drainedRows atomic.Int64
+
+	outstandingQueryCount atomic.Int64 // Of campaign queries.
 }
 
 func (s *shardLoad) getStage() stage { return stage(s.stage.Load()) }

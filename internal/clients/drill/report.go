@@ -36,13 +36,14 @@ type Report struct {
 
 // The keys of Report.Latencies.
 const (
-	steadyInsertLatency        = "live_insert_steady"
-	drainInsertLatency         = "live_insert_drain"
-	secondTableInsertLatency   = "second_table_insert"
-	steadyQueryLatency         = "query_steady"
-	drainQueryLatency          = "query_drain"
-	steadyCampaignQueryLatency = "campaign_query_steady"
-	drainCampaignQueryLatency  = "campaign_query_drain"
+	steadyInsertLatency            = "live_insert_steady"
+	drainInsertLatency             = "live_insert_drain"
+	secondTableInsertLatency       = "second_table_insert"
+	steadyQueryLatency             = "query_steady"
+	drainQueryLatency              = "query_drain"
+	steadyCampaignQueryLatency     = "campaign_query_steady"
+	drainCampaignQueryLatency      = "campaign_query_drain"
+	unansweredCampaignQueryLatency = "campaign_query_unanswered"
 )
 
 // Verified counts what Verify compared, summed over replicas.

@@ -51,5 +51,8 @@ func (s *Scheduler) getWeight(class Class) time.Duration {
 	if class == Merge && len(s.partCounts) > 0 {
 		return min(weights[Merge]*time.Duration(1+s.partCounts[len(s.partCounts)-1]/partsPerWeightStep), weights[Live])
 	}
+	if s.isOverloaded && (class == ShortQuery || class == LongQuery) {
+		return overloadWeight
+	}
 	return weights[class]
 }

@@ -37,9 +37,10 @@ type Scheduler struct {
 	classes [classCount]classState
 	running []*Worker // Those that hold a slot.
 	// virtualTime follows the least virtualTime of the classes that have work. It never decreases.
-	virtualTime time.Duration
-	isTimerSet  bool  // The timer detects blocked workers while others wait.
-	partCounts  []int // The running ReportMergeBacklog calls, sorted.
+	virtualTime  time.Duration
+	isTimerSet   bool  // The timer detects blocked workers while others wait.
+	isOverloaded bool  // The result of the last admission of a query, while any waits.
+	partCounts   []int // The running ReportMergeBacklog calls, sorted.
 }
 
 type classState struct {
@@ -86,6 +87,7 @@ func (s *Scheduler) GetDemand() float64 {
 // dispatch grants slots to the waiters of each class, as far as that class and those before it leave any.
 func (s *Scheduler) dispatch(now time.Time) {
 	heldCounts := s.chargeWorkers(now)
+	s.isOverloaded = s.isOverloaded && len(s.classes[ShortQuery].waiters) > 0
 	heldCount, hasWaiters := 0, false
 	for _, class := range s.rankClasses() {
 		state := &s.classes[class]

@@ -156,8 +156,11 @@ func (x *execution) ResolveTable(ctx context.Context, name sql.TableName) (*sche
 	table := x.tablesByName[name]
 	x.mutex.Unlock()
 	if table == nil {
-		var err error
-		if table, err = x.config.Tables.Resolve(ctx, name.Database, name.Name); err != nil {
+		err := x.scheduler.AdmitStatement() // This precedes most of the planning, and spares the system tables.
+		if err == nil {
+			table, err = x.config.Tables.Resolve(ctx, name.Database, name.Name)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -152,6 +152,9 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 	} else if r.fragment.Source.Table == nil {
 		source, err = r.executor.openVirtualTable(&r.fragment.Session, r.fragment.Source, steps, &r.counters)
 	} else {
+		if err := r.executor.scheduler.AdmitFragment(); err != nil {
+			return nil, err
+		}
 		if snapshot, err = r.openSnapshot(ctx); err != nil {
 			return nil, err
 		}

@@ -200,6 +200,9 @@ func (t *target) startIfNeeded(ctx context.Context) {
 			lostCount++
 		}
 	}
+	if isAnswering && t.scheduler.AdmitStatement() != nil { // A second attempt would add to the overload that delays the first.
+		return
+	}
 	index := slices.IndexFunc(t.candidates, func(c candidate) bool {
 		return !slices.ContainsFunc(t.running, func(a *attempt) bool { return a.nodeName == c.nodeName })
 	})

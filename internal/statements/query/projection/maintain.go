@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -19,8 +18,8 @@ import (
 const (
 	// roundInterval is the pause between rounds of builds, in which inserts accumulate for the next span.
 	roundInterval = time.Second
-	// Once queries have met demandFileCount uncovered files, which costs about as much as a span, the next round starts at once and
-	// in their class. Behind them, it would fall further back the more they cost.
+	// Once queries have met demandFileCount uncovered files, which costs about as much as a span, the next round starts at once, and
+	// its one thread precedes them. Behind them, it would fall further back the more they cost.
 	demandFileCount = 2000
 	// maximumRoundDuration ends a round, so that its snapshot does not retain merged parts, and new rows do not wait for old ones.
 	maximumRoundDuration = 5 * time.Second
@@ -75,9 +74,7 @@ func (s *Store) runRound(ctx context.Context, isSelected func(*plan.Projection) 
 	case <-ctx.Done():
 		return false, ctx.Err()
 	}
-	if s.class = scheduler.Merge; s.uncoveredFileCount.Swap(0) >= demandFileCount {
-		s.class = scheduler.LongQuery
-	}
+	s.wasDemanded = s.uncoveredFileCount.Swap(0) >= demandFileCount
 	caches, err := s.updateCaches()
 	for _, c := range caches {
 		if !isSelected(c.projection) {

@@ -21,7 +21,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lodestone.example/lodestone.git/internal/foundation/durable"
-	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -46,8 +45,8 @@ type Config struct {
 type Store struct {
 	config Config
 	// buildSlot is held while the caches or their chains are changed.
-	buildSlot chan struct{}
-	class     scheduler.Class // Of the present round. buildSlot guards it.
+	buildSlot   chan struct{}
+	wasDemanded bool // At the start of the present round. buildSlot guards it.
 	// uncoveredFileCount is the sum over the reads since the start of the last round. demand gets an element when it reaches demandFileCount.
 	uncoveredFileCount atomic.Int64
 	demand             chan struct{}

@@ -32,7 +32,8 @@ const scanLimitBytes = 256 << 20
 type spanWriter struct {
 	*Store
 	cache    *cache
-	worker   *scheduler.Worker
+	worker   *scheduler.Worker // Nil until the first block.
+	class    scheduler.Class
 	name     fileName
 	keys     *hashtable.Table
 	builders []aggregate.StateBuilder // They are accumulators if hasStates.
@@ -58,8 +59,7 @@ func (s *Store) writeSpan(ctx context.Context, c *cache, name fileName, input *p
 	name.buildID = max(rand.Uint64(), 1)
 	w := &spanWriter{Store: s, cache: c, name: name, hasStates: input.Table == c.projection.StateTable}
 	w.spanBuffers = idleSpanBuffers.Get()
-	w.worker = scheduler.Default.NewTask(s.class, time.Now()).NewWorker()
-	defer w.worker.Release()
+	defer func() { w.worker.Release() }()
 	w.resetGroups()
 	err := operator.CatchPanic(func() error {
 		if err := s.config.FS.MkdirAll(c.directory, durable.DirectoryMode); err != nil { // An operator can have deleted it.
@@ -165,11 +165,24 @@ func (w *spanWriter) addInput(ctx context.Context, input *part.Snapshot, boundar
 		return err
 	}
 	return stream.Select(names).RunSerial(ctx, func(block *column.Block) error {
-		if err := w.worker.Acquire(ctx); err != nil {
+		if err := w.acquireSlot(ctx); err != nil {
 			return err
 		}
 		return w.addBlock(block)
 	})
+}
+
+// acquireSlot follows the demand, which can arise during a long build.
+func (w *spanWriter) acquireSlot(ctx context.Context) error {
+	class := scheduler.Merge
+	if w.wasDemanded || w.uncoveredFileCount.Load() >= demandFileCount {
+		class = scheduler.Live
+	}
+	if w.worker == nil || class != w.class {
+		w.worker.Release()
+		w.worker, w.class = scheduler.Default.NewTask(class, time.Now()).NewWorker(), class
+	}
+	return w.worker.Acquire(ctx)
 }
 
 // addBlock takes the keys, and then the state or the arguments of each call.

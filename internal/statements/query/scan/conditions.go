@@ -52,7 +52,7 @@ func (s *scanner) compileConditions() error {
 	// Tables are usually partitioned by time, and a partition that one condition excludes needs no statistics
 	// of the columns of the others.
 	for index, c := range s.conditions {
-		if s.pruneOrder = append(s.pruneOrder, index); c.isSimple && len(c.inputs) == 1 && !s.fields[c.inputs[0]].Type.Kind.IsString() {
+		if s.pruneOrder = append(s.pruneOrder, index); (c.isSimple || c.usesTime) && len(c.inputs) == 1 && !s.fields[c.inputs[0]].Type.Kind.IsString() {
 			s.fileConditions |= 1 << index
 		}
 	}

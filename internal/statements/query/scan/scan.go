@@ -89,7 +89,7 @@ type scanner struct {
 	output     []columnRead
 
 	partitionKeyColumns []schema.ColumnID
-	// fileConditions compare a column of a fixed width with constants. They are decided for all files of a partition at once.
+	// fileConditions compare a column of a fixed width with constants, or depend on one time. They are decided for all files of a partition at once.
 	fileConditions conditionSet
 	keyIntervals   []keyInterval // Nil unless the scan is a lookup.
 
