@@ -108,10 +108,11 @@ func TestReplayWritesBothAttemptsOfMovedToken(t *testing.T) {
 	f.requireResult("SELECT count(), uniqExact(half) FROM events", "2\t2")
 }
 
-// A fork loses three inserts whose tokens then move. The client repeats two of them, of which a fork of the added shard loses one.
-func TestSalvageHoldsMovedTokens(t *testing.T) {
-	f := startFixture(t, localcluster.Options{Shards: 3})
-	replicas, ids := f.ListReplicas(3), findMovedIDs(3, 3, 3, 4)
+// startWithLostTokens forks shard 3 without count inserts, whose tokens move to shard 4. The client repeats the first.
+func startWithLostTokens(t *testing.T, count int) (f *fixture, replicas []*clustertest.Node, ids []int) {
+	t.Helper()
+	f = startFixture(t, localcluster.Options{Shards: 3})
+	replicas, ids = f.ListReplicas(3), findMovedIDs(count, 3, 3, 4)
 	f.waitUntilHealthy()
 	clustertest.KillNodes(replicas[2])
 	for _, id := range ids {
@@ -121,6 +122,12 @@ func TestSalvageHoldsMovedTokens(t *testing.T) {
 	f.query("ALTER TABLE events ADD SHARDS")
 	f.forkShard(3)
 	f.insertRange("events", ids[0], ids[0]+1)
+	return f, replicas, ids
+}
+
+// A fork loses three inserts whose tokens then move. The client repeats two of them, of which a fork of the added shard loses one.
+func TestSalvageHoldsMovedTokens(t *testing.T) {
+	f, replicas, ids := startWithLostTokens(t, 3)
 	clustertest.StartNodes(t, replicas[0])
 	f.waitForCommand("salvage list --token "+buildInsert("", ids[1]).Token, 2, "moved")
 	f.requireResult("SELECT count() FROM events", "2")
@@ -178,17 +185,7 @@ func TestAbandonedGrowthKeepsAndReportsRows(t *testing.T) {
 
 // The second forced restore adopts the disk that the first has given up, after a retry has reached the added shard.
 func TestSecondForcedRestoreListsMovedTokens(t *testing.T) {
-	f := startFixture(t, localcluster.Options{Shards: 3})
-	replicas, ids := f.ListReplicas(3), findMovedIDs(2, 3, 3, 4)
-	f.waitUntilHealthy()
-	clustertest.KillNodes(replicas[2])
-	for _, id := range ids {
-		f.insertRange("events", id, id+1)
-	}
-	f.GrowTo(t, 4)
-	f.query("ALTER TABLE events ADD SHARDS")
-	f.forkShard(3)
-	f.insertRange("events", ids[0], ids[0]+1)
+	f, replicas, _ := startWithLostTokens(t, 2)
 
 	clustertest.KillNodes(replicas[1:]...)
 	require.NoError(t, errors.Join(replicas[1].Erase(), replicas[2].Erase()))
