@@ -31,3 +31,18 @@ of it, and then read it back, because verification starts at the footer. In the 
 - The requester asks for that copy, so nodes of 76083bc work with either side.
 
 A slow or distant link was not measured. One part is one TCP stream.
+
+## The drain
+
+| Two runs, before and after the change of fetches | |
+| --- | --- |
+| Time to current, s | 72.8, 74.6 |
+| Million rows/s | 2.80, 2.73 |
+| CPU-seconds per million rows | 1.61, 1.59 |
+| Live insert p99, and query p99, ms | 310 and 1,449; 335 and 1,947 |
+| Peak memory of a node, MB | 1,219, 1,305 |
+
+No node was killed. [The drill of 60 million rows](drain-cpu.md) takes 1.14 to 1.45 CPU-seconds on such a machine, but it prepares its inserts and merges less deeply.
+No run without the cgroups was made, so the cost of the memory limit is not isolated.
+
+**Both runs were stopped at a time limit, before their check of every row had ended.** That check has passed with 12 million rows, which fit into memory.
