@@ -12,7 +12,7 @@ their time. [Performance](../docs/performance.md) has the current ones, and [the
 | Input formats | [Decoding speed](format-decoding.md), [gzip JSON](inflate.md), [untrusted and untidy input](format-untrusted-input.md), [when a layout is guessed](layout-guessing.md), [ambiguous input](ambiguous-input.md) |
 | Parts and merges | [Column encodings](column-encodings.md), [building and merging](part-merging.md), [merge selection](merge-selection.md), [late rows](late-rows.md), [which replica merges](merge-placement.md), [when a part expires](part-expiry.md), [deleting rows](row-deletes.md), [vector kernels and the tiled merge](kernel-port.md) |
 | Queries | [The parser](sql-parser.md), [clauses that were misread](ignored-clauses.md), [finding wrong answers](sql-conformance.md), [the expression graph](expression-graph.md), [kernels](expression-kernels.md), [expression memory and cancellation](expression-memory.md), [stale reads](stale-reads.md), [execution](query-execution.md), [aggregation memory](aggregation-memory.md), [spilling](query-spilling.md), [the exchange](query-exchange.md), [waiting for memory](query-memory-wait.md), [wide queries](wide-queries.md), [approximate aggregates](approximate-aggregates.md), [columns above 4 GiB](offset-overflow.md), [failover](query-failover.md), [progress over HTTP](http-progress.md), [matching ClickHouse's accidents](answers-of-clickhouse.md), [windows, grouping sets and JSON](query-port.md), [views, dictionaries and time zones](report-features.md) |
-| Rollups | [Projections](projections.md), [materialized views and the aggregating engines](materialized-views.md) |
+| Rollups | [Projections](projections.md), [a thousand dashboard queries a second](dashboards.md), [materialized views and the aggregating engines](materialized-views.md) |
 | Upgrades | [A cluster format version](rolling-upgrades.md), [the barrier for old records](upgrade-barrier.md), [old formats in one place](old-formats.md) |
 | A node under load | [The scheduler](scheduler.md), [the priorities before it](flood-scheduling.md), [the page cache](page-cache.md), [direct writes](write-cache.md), [the CPU time of a drain](drain-cpu.md), [more data than memory](real-size.md), [the garbage collector](garbage-collector.md), [files, connections and merge memory](node-resources.md) |
 | Scale | [Where the time goes](time-tables.md), [The main job on 120 machines](120-machines.md), [slow replicas](slow-replicas.md), [120 and 999 nodes](999-nodes.md), [idle nodes and many tables](idle-cost.md), [one shard at ten times the size](growth.md), [the restore storm](restore-storm.md), [the load on etcd](etcd-overload.md), [writes resume before the checkpoint](partial-checkpoint.md), [one node that calls all others](fan-out.md), [connections in a large cluster](connection-cost.md) |

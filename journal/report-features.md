@@ -39,4 +39,4 @@ by ClickHouse; the other five were one fault of ours, in `toYYYYMMDDhhmmss` of a
 The first design read the source in each statement, which is always current and needs no reload. I expected that to cost about a join. It does, but ClickHouse's users look up single keys in large dictionaries.
 A cache with `LIFETIME` would give different answers on different nodes, and need a reload on all of them. The row digest of each shard, which a statement already uses to pin its snapshots, keeps the first design's meaning for one round trip.
 
-Still slower than ClickHouse: `except_large` (2.3 to 2.7), which aggregates twice, and `session_zone` (1.7), which searches the periods of the zone for each row. A dictionary whose source changes between all statements costs as before.
+Still slower than ClickHouse: `except_large` (2.3 to 2.7, and [less since](dashboards.md#except)), which aggregates twice, and `session_zone` (1.7), which searches the periods of the zone for each row. A dictionary whose source changes between all statements costs as before.

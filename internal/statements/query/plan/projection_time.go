@@ -253,7 +253,7 @@ func (m *projectionMatcher) rewriteTimeBound(condition sql.Expression) (timeBoun
 	// Replicas decide comparisons of columns with numbers fastest, and can search the sort key for them.
 	period, boundValue, rowTime := getPeriod(bound), newTime(bound, source.Type), sql.NewIdentifier(source.Name)
 	divided := sql.NewCall("equals", key.applyTo(rowTime), period)
-	start, isRegular := m.findRegularPeriod(key, source.Type, bound)
+	start, isRegular := m.findRegularPeriod(key, source, bound)
 	if isRegular {
 		period, boundValue = &sql.Literal{Value: start}, &sql.Literal{Value: bound}
 		divided = sql.NewCall("and", sql.NewCall("greaterOrEquals", rowTime, period), sql.NewCall("less", rowTime, &sql.Literal{Value: start + key.seconds}))
@@ -272,20 +272,28 @@ func (m *projectionMatcher) rewriteTimeBound(condition sql.Expression) (timeBoun
 
 // findRegularPeriod returns the value of key for moment, if that is a DateTime and the key has it for exactly the next key.seconds.
 // A change of the time zone's offset can make a period longer or shorter.
-func (m *projectionMatcher) findRegularPeriod(key periodCall, t *column.Type, moment uint64) (start uint64, isRegular bool) {
-	if !key.isStart || t.Kind != column.KindDateTime {
+func (m *projectionMatcher) findRegularPeriod(key periodCall, source SourceColumn, moment uint64) (start uint64, isRegular bool) {
+	e := key.applyTo(sql.NewIdentifier(source.Name))
+	if !key.isStart || source.Type.Kind != column.KindDateTime || m.applyTimeZone(&e) != nil {
 		return 0, false
 	}
-	getPeriod := func(value uint64) sql.Expression { return key.applyTo(newTime(value, t)) }
-	period, err := m.evaluateConstant(getPeriod(moment), "")
-	if err != nil || period.Type.Kind != column.KindDateTime || period.Type.Nullable {
+	program, err := m.compileExpressions([]sql.Expression{e})
+	if err != nil {
 		return 0, false
 	}
-	start = uint64(column.GetValues[uint32](period.Value)[0])
-	end := start + key.seconds
-	compare := func(operator string, value uint64) sql.Expression {
-		return sql.NewCall(operator, getPeriod(value), &sql.Literal{Value: start})
+	defer program.Release()
+	getPeriods := func(moments ...uint32) []uint32 {
+		periods, err := program.Evaluate(&column.Block{RowCount: len(moments), Vectors: []column.Vector{column.NewFixed(moments...)}})
+		if err != nil || program.Type().Kind != column.KindDateTime || program.Type().Nullable {
+			return make([]uint32, len(moments))
+		}
+		return column.GetValues[uint32](periods)
 	}
-	return start, 0 < start && start <= moment && moment < end && end <= math.MaxUint32 &&
-		m.isTrue(sql.NewCall("and", compare("less", start-1), compare("equals", start), compare("equals", end-1), compare("greater", end)))
+	first := getPeriods(uint32(moment))[0]
+	if start = uint64(first); start == 0 || moment < start || moment >= start+key.seconds || start+key.seconds > math.MaxUint32 {
+		return 0, false
+	}
+	end := first + uint32(key.seconds)
+	periods := getPeriods(first-1, first, end-1, end)
+	return start, periods[0] < first && periods[1] == first && periods[2] == first && periods[3] > first
 }
