@@ -9,6 +9,7 @@ The shelved commit 4651145 had [a write cache](unreleased/page-cache.md) for tha
 
 - It takes staged parts only in a flood. A direct write and the sync of the file's last page are two waits for the disk, where a buffered write has one.
 - A part is received straight into the cache.
+- A merged part passes through a ring of 4 MiB, and its sources lose their protection when the merge ends.
 - `limits.disable_direct_io` turns it off, together with the recycling.
 
 No rule of durability changes: the same syncs follow the writes, and the scrub, a fetch and a backup verify the file itself.
