@@ -3,16 +3,23 @@
 ## Problem
 
 The targets were half the CPU time of 76083bc for each row, 0.65 of its time to current on one disk and 0.5 on a tmpfs, and 3 times the rate with 8 cores as with 2.
-**The second round gained about 7% of CPU time and a seventh of the memory, and met no further target reliably.** The sections up to "The first round" describe it.
+**After a second round, the disk's CPU time is at 0.47 to 0.55 and its time at 0.58 to 0.69, so neither target is met in every run. The tmpfs and eight cores miss theirs.**
+The round's own gain is about 4% of the write path in one pair of profiles, which is less than the variation between runs. The sections up to "The first round" describe it.
 
 ## Against 76083bc and b1667da
 
 `lodestone drill --reference --pin --parts 300 --steady 1s --degraded 1s --outage 1s --prepare-mib 4300 --seed 1`, each build with its own drill, alternately, on a
 virtual machine with 32 Zen 3 CPUs that ran nothing else. The runs with 2 cores a node had 10 CPUs. Each series had one untimed pair first. All rows were verified.
 
-| Figure | 76083bc | cbd65aef | Ratio in each pair | Target |
+| Figure | 76083bc | 89c42e37 on the disk, cbd65aef on a tmpfs | Ratio in each pair | Target |
 | --- | --- | --- | --- | ---: |
-DISKROWS
+| Disk: CPU-seconds per million rows | 2.03, 1.90, 2.05 | 0.95, 1.03, 1.07 | 0.47, **0.55, 0.52** | 0.50 |
+| Disk: time to current, s | 21.1, 19.7, 21.7 | 12.4, 13.6, 14.0 | 0.58, **0.69**, 0.65 | 0.65 |
+| Disk: stored bytes per row | 41.5, 41.5, 41.6 | 41.5, 41.6, 41.6 | | |
+| Disk: parts when current | 209, 257, 216 | 106, 119, 104 | | |
+| Disk: dashboard p99, ms | 753, 768, 985 | 227, 224, 286 | | |
+| Disk: live insert p99 in the drain, ms | 173, 102, 176 | 54, 53, 65 | | |
+| Disk: peak memory of a node, MB | 934 to 963 | 687 to 704 | | |
 | tmpfs: CPU-seconds per million rows | 2.08, 2.10, 1.90 | 1.33, 1.12, 1.20 | **0.64, 0.54, 0.63** | 0.50 |
 | tmpfs: time to current, s | 21.7, 21.7, 20.1 | 15.3, 12.3, 12.8 | **0.71, 0.57, 0.64** | 0.50 |
 | tmpfs, `--node-cores 8`: time to current, s | | 6.7, 6.8, 5.5 | **2.3, 1.8, 2.3** times as fast as 2 cores | 3.0 |
@@ -21,7 +28,8 @@ DISKROWS
 | tmpfs: live insert p99 in the drain, ms | 60, 41, 43 | **74, 131, 47** | | |
 | tmpfs: peak memory of a node, MB | 928 to 962 | 709 to 718 | | |
 
-The host was contended in the tmpfs series: the CPUs waited for it for up to 79 s in a run. The untimed pair had the ratios 0.46 and 0.47. On an uncontended host, without
+The untimed pairs had the ratios 0.42 and 0.52 on the disk, and 0.46 and 0.47 on the tmpfs. The host was contended in the tmpfs series: the CPUs waited for it for up to 79 s in a run.
+On an uncontended host, without
 76083bc beside it, 0b6a557f took 1.55, 0.94 and 0.81 CPU-seconds and 15.9, 10.1 and 8.8 s in three consecutive runs, with a live p99 of 53, 34 and 30 ms.
 So the machine varies by more than any change below.
 
@@ -55,8 +63,8 @@ direct write and sync 0.41. A pass over a cached value takes 0.87, and a synced 
 | Decode | 44 | 46 | 8 | 5.9 | Each string's length gives the position of the next. The partition key and two defaults take 12, and two copies through buffers 10. |
 | Stage: transfers | 63 | 61 | 45 | 1.3 | |
 | Stage: files | 63 | 60 | 17 | 3.5 | Each part needs three renames, a truncation and two syncs on each replica, and a closed loop of 32 connections gives it 60,000 rows. |
-| Log: nodes | 106 | 107 | 6 | 19 | The limit is only the syncs. An entry takes some twenty messages and handoffs, each on a sleeping thread with cold caches. |
-| Log: coordinators | 128 | 106 | 3 | 38 | The same in etcd. A third of it is heartbeats, metrics and the runtime, which follow the time and not the rows. |
+| Log: nodes | 106 | 107 | 6 | 19 | The limit is only the syncs. Each message and handoff of an entry wakes a thread with cold caches. |
+| Log: coordinators | 128 | 106 | 3 | 38 | The same in etcd. About a third of it is heartbeats, metrics and the runtime, which follow the time and not the rows. |
 | Sum | 954 | 915 | 286 | 3.2 | |
 | Queries; the Go runtime; the rest | 51; 69; 31 | 26; 61; 31 | | | The queries gained from their cache of aggregate states. |
 
@@ -66,12 +74,12 @@ None changes a stored byte or a message.
 
 | Change | Gain | Cost |
 | --- | --- | --- |
-| A merge reads each flush of 256 KiB back at once, and so needs a ring of 4 MiB in place of a segment. A staged part is verified without a copy. | Merge files 36 to 26 ns. With the next row and a stack for the buffers of builds, a node's peak fell from 830 to 920 MB to about 710. | A merged part of over 4 MiB is no longer in the write cache. |
-| The sources of a merge lose their protection in the write cache when it ends, and merges gain weight as the cache fills. | On 120 machines, 4% of a server's time was buffered writes after the cache had overflowed. A later profile, of other machines, still had 1.6%. On one machine the weight changed no time (8.8 against 8.7 s), and left 107 and 112 parts against 139 and 158. | A long query can read a merged source from the disk. |
-| A merge releases its core while it writes. | Not measured alone. On 120 machines merges had held their slots for twice their CPU time. | The merge time that [finds slow replicas](slow-replicas.md) no longer includes those writes. |
+| A merge reads each flush of 256 KiB back at once, and so needs a ring of 4 MiB in place of a segment. A staged part is verified without a copy. | Merge files 36 to 26 ns. With the next row and a stack for the buffers of builds, page faults fell from 78 to 59 ns in a drain of 30 million rows. A node's peak is 700 MB, against 836 to 923 in the first round. | A merged part of over 4 MiB is no longer in the write cache. |
+| The sources of a merge lose their protection in the write cache when it ends, and merges gain weight as the cache fills. | On 120 machines, 4% of a server's time was buffered writes after the cache had overflowed. A later profile, of other machines, still had 1.6%. On one machine the weight changed no time beyond the noise: 15.9, 10.1, 8.8 s with it, and 11.0, 9.3, 8.7 s in the runs after each. | A long query can read a merged source from the disk. |
+| A merge releases its core while it writes. | Not measured alone. On 120 machines merges had held their slots for about twice their CPU time. | The merge time that [finds slow replicas](slow-replicas.md) no longer includes those writes. |
 | The scalar compressor prefetches its next strings. | A build takes 6 to 10% less, with both versions at once on one core. With AVX-512 nothing changes. | |
 | A coordinator has a timer slack of 300 µs. | Its CPU time fell from 3.63, 3.42, 4.16 s to 3.24, 2.89, 3.54 s in drains of 30 million rows. | A timer of etcd can be that late. The median live insert stayed at 14 ms. |
-| A further batch starts from 2 MiB on idle cores, in place of 4. | 8 cores: 5.4 and 5.6 s against 5.6 and 6.1 | 5% more CPU time while three cores are idle |
+| A further batch starts from 2 MiB on idle cores, in place of 4. | 8 cores: 6.2, 5.4, 5.6 s against 9.9, 5.6, 6.1, in a trial without the condition on the build's share, which is now a quarter | 5% more CPU time while three cores are idle |
 
 | Tried and dropped | Result |
 | --- | --- |
@@ -87,9 +95,9 @@ None changes a stored byte or a message.
   does not write the small parts would lower it, by a sixth. Every fresh row of a flood would then have two durable copies.
 - **Eight cores are not short of a pipeline.** I had taken the single transaction in flight for the limit. An insert's 25 ms are 8 for the build, 6 to 7 for the commit, 2.4 for staging and 0.8
   for the reservation, but the servers already use 18 to 20 cores. A row costs 1.45 to 1.6 µs there. The build of a row takes 230 ns against 180, probably because cores are
-  hardware threads, and the parts are half as large, because 32 connections have to keep several builds running. Even 24 busy cores would give 16 million rows/s, which is 2.3 to 3.3 times the rates above.
+  hardware threads, and the parts are half as large, because 32 connections have to keep several builds running. Even 24 busy cores would give 16 million rows/s, against 6 to 7 million with 2 cores on an uncontended host.
   So a second transaction in flight, and a build on several cores, were not built.
-- **CPU time is flat.** A third is per batch and per second, and a closed loop bounds the batch. In the rest, no function has over 7%.
+- **CPU time is flat.** A third is per batch and per second, and a closed loop bounds the batch. In a merge no function has over 7%, and in a build only the copies have over 10%.
 
 ## The first round
 
