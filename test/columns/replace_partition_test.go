@@ -23,6 +23,7 @@ func TestReplacePartition(t *testing.T) {
 	s.runSubtest("other statements cover the copy", testStatementsCoverCopy)
 	s.runSubtest("stored rows are copied", testStoredRowsAreCopied)
 	s.runSubtest("refusals", testReplacementRefusals)
+	s.runSubtest("corrupt source", testCorruptSourceIsCopiedFromOtherReplica)
 	s.runSubtest("interruption", testInterruptedReplacement)
 }
 
@@ -127,16 +128,30 @@ func testReplacementRefusals(s *session) {
 }
 
 // The last shard has lost the files of the source, so only the others copy their rows.
+func (s *session) listPartFiles(node *clustertest.Node, table, pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "tables", node.Query(s.t, "SELECT uuid FROM system.tables WHERE name = '"+table+"'"), "parts", pattern))
+	require.NoError(s.t, err)
+	return paths
+}
+
+func testCorruptSourceIsCopiedFromOtherReplica(s *session) {
+	s.createPair("damaged")
+	s.run("SYSTEM SYNC REPLICA ON CLUSTER '{cluster}' damaged_source")
+	paths := s.listPartFiles(s.Nodes[0], "damaged_source", "1_*")
+	if len(paths) != 1 {
+		s.t.Fatalf("partition 1 has the files %v, expected one", paths)
+	}
+	data, err := os.ReadFile(paths[0])
+	require.NoError(s.t, errors.Join(err, os.WriteFile(paths[0], make([]byte, len(data)), 0o600)))
+	s.run("ALTER TABLE damaged REPLACE PARTITION 1 FROM damaged_source")
+	s.expectSums("damaged", "1 3 6; 2 3 3")
+}
+
 func testInterruptedReplacement(s *session) {
 	s.createPair("partial")
-	listFiles := func(node *clustertest.Node, table, pattern string) []string {
-		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "tables", node.Query(s.t, "SELECT uuid FROM system.tables WHERE name = '"+table+"'"), "parts", pattern))
-		require.NoError(s.t, err)
-		return paths
-	}
 	s.run("SYSTEM SYNC REPLICA ON CLUSTER '{cluster}' partial_source")
 	for _, node := range s.ListReplicas(3) {
-		require.NoError(s.t, errors.Join(column.MapSlice(listFiles(node, "partial_source", "*"), os.Remove)...))
+		require.NoError(s.t, errors.Join(column.MapSlice(s.listPartFiles(node, "partial_source", "*"), os.Remove)...))
 	}
 	s.run("SYSTEM RESTART REPLICA ON CLUSTER '{cluster}' partial_source")
 	_, err := s.Nodes[0].Execute(s.t, client.Request{Query: "ALTER TABLE partial REPLACE PARTITION 1 FROM partial_source SETTINGS receive_timeout = 2"})
@@ -146,7 +161,7 @@ func testInterruptedReplacement(s *session) {
 	s.expectSums("partial", "1 3 3; 2 3 3")
 	waitForCopy := func(isExpected bool) {
 		clustertest.WaitUntil(s.t, fmt.Sprint("the existence of the copy is ", isExpected), func() error {
-			if paths := listFiles(s.Nodes[0], "partial", "copy-*"); (paths != nil) != isExpected {
+			if paths := s.listPartFiles(s.Nodes[0], "partial", "copy-*"); (paths != nil) != isExpected {
 				return fmt.Errorf("files %v", paths)
 			}
 			return nil

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"context"
+	"strings"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -11,5 +13,12 @@ func TestPermanentErrorOfAnyTargetPrevails(t *testing.T) {
 	err := runForEach([]string{"a", "b", "c"}, func(name string) string { return name }, func(name string) error { return errorByName[name] })
 	if expected := "c: interrupted; 1 more failed: b"; err.Error() != expected || errcode.IsRetryable(err) {
 		t.Errorf("error %q, expected the permanent error %q", err, expected)
+	}
+}
+
+func TestUnconfirmedStartOfReplacementPermitsRepeat(t *testing.T) {
+	err := explainUnfinishedCopy(errcode.NewPermanent(errcode.Unfinished, "the statement may or may not take effect; do not repeat it: %w", context.DeadlineExceeded))
+	if !errcode.IsRetryable(err) || strings.Contains(err.Error(), "do not repeat") {
+		t.Errorf("error %q, expected a retryable one that does not forbid a repeat", err)
 	}
 }

@@ -71,9 +71,11 @@ func (x *execution) replacePartition(ctx context.Context, statement *sql.AlterTa
 // explainUnfinishedCopy takes the result of the steps before the last catalog entry, whose unknown outcomes no reader sees.
 func explainUnfinishedCopy(err error) error {
 	switch {
+	case errcode.Is(err, errcode.Unfinished): // Its text forbids a repeat, which is safe here.
+		return errcode.New(errcode.TableIsReadOnly, "the statement was not executed, because the catalog or a shard has not confirmed the start of the copy; see `lodestone status`")
 	case errors.Is(err, context.DeadlineExceeded) && !errcode.IsRetryable(err):
 		return errcode.New(errcode.TableIsReadOnly, "the statement was not executed, because the copy of the partition has not finished within receive_timeout: %v", err)
-	case err == nil || errcode.IsRetryable(err) || errcode.Is(err, errcode.Unfinished):
+	case err == nil || errcode.IsRetryable(err):
 		return errcode.New(errcode.TableIsReadOnly, "the statement was not executed, because the copy of the partition was interrupted: %v", err)
 	}
 	return err
@@ -99,6 +101,9 @@ func (x *execution) copyShards(ctx context.Context, table *schema.Table, pending
 			}
 			if index > 0 && errcode.Is(err, errcode.IncorrectData) { // The source has changed since an earlier replica saved its copy.
 				return errcode.New(errcode.TableIsReadOnly, "%v", err)
+			}
+			if errcode.Is(err, errcode.CorruptedData) { // That replica fetches the part again.
+				err = errcode.New(errcode.NoReplicaHasPart, "%v", err)
 			}
 			if !errcode.IsRetryable(err) {
 				break
