@@ -141,6 +141,14 @@ func TestRetryAfterDropIsRefused(t *testing.T) {
 	expectResult(t, node, "SELECT count() FROM events", "20")
 }
 
+func TestRetryAfterDropIsRefusedIfOnlySecondViewCoversIt(t *testing.T) {
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	runAll(t, node, createEvents, createDays, buildInsert(0), createView,
+		"CREATE MATERIALIZED VIEW populated ENGINE = SummingMergeTree ORDER BY (campaign, day) POPULATE AS "+selectDays, "TRUNCATE TABLE events")
+	expectErrors(t, node, map[string]string{buildInsert(0): "keep what they have counted"})
+	expectResult(t, node, "SELECT sum(events) FROM populated", "20")
+}
+
 func TestPopulateOmitsDetachedPartition(t *testing.T) {
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
 	runAll(t, node, createEvents, buildInsert(0), "ALTER TABLE events DETACH PARTITION '2027-03-01'",

@@ -33,10 +33,9 @@ func (m *Manifest) applyViewChange(change *Change) {
 	case change.Views == Views{}:
 		*history = ViewHistory{}
 		return
-	case history.StartIndex != 0:
-	case change.Views.FirstVersion == 1 || m.NeedsInspection():
+	case change.Views.FirstVersion == 1, history.StartIndex == 0 && m.NeedsInspection():
 		history.StartIndex = 1
-	default:
+	case history.StartIndex == 0:
 		history.StartIndex = m.Index()
 	}
 	if change.Views.ArchiveVersion != m.Views.ArchiveVersion {
