@@ -12,13 +12,15 @@ The machine was an otherwise idle virtual one with 32 Zen 3 CPUs. All replicas s
 A fetch read each part three times. The sender verified the whole file while the link was idle, and then read it again to send it. The receiver wrote all
 of it, and then read it back, because verification starts at the footer. In the page cache that costs little.
 
-| One run each | Before | After |
-| --- | ---: | ---: |
-| The disk: write, read, copy, MB/s | 2,260, 2,271, 1,088 | 1,809, 2,416, 975 |
-| Loopback, MB/s | 1,711 | 1,928 |
-| About 200 parts, as the drain left them: seconds, and MB/s | 16.0, 526 | 10.3, 823 |
-| Reads from the disk by the sources, and by the receiver, over the size | 1.51, 0.46 | 1.03, 0.00 |
-| Two parts, after `OPTIMIZE`: seconds, and MB/s | Stopped at the run's time limit | 8.5, 979 |
+| One run each | Before | After | 6b17f032, on another such machine |
+| --- | ---: | ---: | ---: |
+| The disk: write, read, copy, MB/s | 2,260, 2,271, 1,088 | 1,809, 2,416, 975 | 2,267, 2,307, 977 |
+| Loopback, MB/s | 1,711 | 1,928 | 1,551 |
+| About 200 parts, as the drain left them: seconds, and MB/s | 16.0, 526 | 10.3, 823 | 14.4, 589 |
+| Reads from the disk by the sources, and by the receiver, over the size | 1.51, 0.46 | 1.03, 0.00 | 1.07, 0.00 |
+| Two parts, after `OPTIMIZE`: seconds, and MB/s | Stopped at the run's time limit | 8.5, 979 | 13.6, 614 |
+
+A rebuild now takes 60 to 100% of the disk's rate of copying. The last run was slower in its drain too, which is not traced.
 
 | Option | Assessment |
 | --- | --- |
@@ -34,15 +36,16 @@ A slow or distant link was not measured. One part is one TCP stream.
 
 ## The drain
 
-| Two runs, before and after the change of fetches | |
+| The same three runs | |
 | --- | --- |
-| Time to current, s | 72.8, 74.6 |
-| Million rows/s | 2.80, 2.73 |
-| CPU-seconds per million rows | 1.61, 1.59 |
-| Live insert p99, and query p99, ms | 310 and 1,449; 335 and 1,947 |
-| Peak memory of a node, MB | 1,219, 1,305 |
+| Time to current, s | 72.8, 74.6, 99.7 |
+| Million rows/s | 2.80, 2.73, 2.06 |
+| CPU-seconds per million rows | 1.61, 1.59, 1.75 |
+| Live insert p99, ms | 310, 335, 929 |
+| Query p99, ms | 1,449, 1,947, 930 |
+| Peak memory of a node, MB | 1,219, 1,305, 1,176 |
 
-No node was killed. [The drill of 60 million rows](drain-cpu.md) takes 1.14 to 1.45 CPU-seconds on such a machine, but it prepares its inserts and merges less deeply.
+In the last run every replica had exactly the acknowledged rows, after both rebuilds. The first two reached a time limit before that check had ended.
+
+[The drill of 60 million rows](drain-cpu.md) took 1.14 to 1.45 CPU-seconds on such a machine, but it prepares its inserts and merges less deeply.
 No run without the cgroups was made, so the cost of the memory limit is not isolated.
-
-**Both runs were stopped at a time limit, before their check of every row had ended.** That check has passed with 12 million rows, which fit into memory.
