@@ -223,7 +223,9 @@ func (d *activeDataLossFault) stopShard(ctx context.Context) error {
 			break
 		}
 	}
-	d.checkQueueing(ctx, chooseItem(d.random, others))
+	if len(others) > 0 {
+		d.checkQueueing(ctx, chooseItem(d.random, others))
+	}
 	wait.Sleep(ctx, electionDuration)
 	return errors.Join(startNodes(ctx, d.replicas),
 		r.executeUntilSuccess(ctx, d.targets[0], Statement{Kind: Definition, Text: "DROP TABLE IF EXISTS " + created.name}))
