@@ -54,6 +54,9 @@ With all of the above, 1,000 queries a second had a p99 of 12 ms on one steady s
 A bound on the count alone would refuse a burst that ends in a second, so a node refuses only while the queue is also old. On three busy cores, with the generator, 400 queries a second
 collapsed a drain of 12 million rows. It now takes 11 s, with a p99 of 665 ms. At 1,200 a second it takes 27 s, and 3 of 4 queries are unanswered. These are single runs, and the changes were not measured apart.
 
+The target is not shown. One shard of eight-core nodes with 2,400 parts then finished its drain at 1.8 million rows/s, but left 42% of 1,000 queries a second unanswered. That machine's cores
+waited 526 s for their host during 847 s of work, and with one shard each node also plans 333 statements a second, against 8 with 40 shards.
+
 ## EXCEPT
 
-Its rows were repeated through two `range` arrays, which took 30% of the time, and each branch merged groups that the last aggregation merges again. Without both, `except_large` fell from 1.88x to 1.34x ClickHouse's CPU time on three cores.
+Its rows were repeated through two `range` arrays, which took 30% of the time, and each branch merged groups that the last aggregation merges again. Without both, `except_large` fell from 1.88x to 1.34x ClickHouse's CPU time on three cores. On 32 contended cores it takes 1.27x.
