@@ -2,9 +2,11 @@ package shards
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -71,12 +73,16 @@ func (f *fixture) forkShard(shard int) {
 }
 
 // replayAndDiscardEqual repeats the replay, which another shard's replay or salvage can interrupt, until the table has expectedRowCount.
-// expectedHeld says how many inserts are then held because another home has them.
-func (f *fixture) replayAndDiscardEqual(expectedRowCount int, expectedHeld string) {
+// expectedEqualCount says how many inserts are then held because another home has them.
+func (f *fixture) replayAndDiscardEqual(expectedRowCount, expectedEqualCount int) {
 	f.t.Helper()
 	clustertest.WaitUntil(f.t, "only equal inserts are held", func() error {
 		_, output := f.runCommand("salvage replay --all")
-		if rowCount := f.query("SELECT count() FROM events"); rowCount != fmt.Sprint(expectedRowCount) || !strings.Contains(output, "Held: "+expectedHeld) {
+		_, held, _ := strings.Cut(output, "Replayed: ")
+		if equalCount := strings.Count(cmp.Or(held, output), " equal false "); equalCount > expectedEqualCount { // An operator would discard them.
+			f.t.Fatalf("%d inserts are listed as equal, expected at most %d: %s", equalCount, expectedEqualCount, output)
+		}
+		if rowCount := f.query("SELECT count() FROM events"); rowCount != fmt.Sprint(expectedRowCount) || !strings.Contains(output, fmt.Sprintf("Held: %d insert", expectedEqualCount)) {
 			return fmt.Errorf("the table has %s rows, expected %d: %s", rowCount, expectedRowCount, output)
 		}
 		return nil
@@ -140,15 +146,22 @@ func TestSalvageHoldsMovedTokens(t *testing.T) {
 	f.waitForCommand("salvage replay --all", 2, "shard 4 can have retries")
 	clustertest.StartNodes(t, added[0])
 	f.waitForCommand("status", 2, "12 of 12 nodes are in sync")
-	f.replayAndDiscardEqual(6, "2 inserts")
+	f.replayAndDiscardEqual(6, 2)
 	for _, id := range ids {
 		f.insertRange("events", id, id+1)
 	}
 	f.requireResult("SELECT count(), uniqExact(id) FROM events", "6\t3")
 }
 
-// The only disk of the first shard that is left has missed the added shard, whose nodes are down when the operator gives up DDL.
 func TestAbandonedGrowthKeepsAndReportsRows(t *testing.T) {
+	for _, shardCount := range []int{2, 3} {
+		t.Run(fmt.Sprint("shardCount=", shardCount), func(t *testing.T) { testAbandonedGrowth(t, shardCount) })
+	}
+}
+
+// The only disk of the first shard that is left has missed the added shard, whose nodes are down when the operator gives up DDL.
+// The next ADD SHARDS sets shardCount.
+func testAbandonedGrowth(t *testing.T, shardCount int) {
 	f := startFixture(t, localcluster.Options{})
 	f.keepClusterFile()
 	f.repeatAndExtend(20)
@@ -156,7 +169,8 @@ func TestAbandonedGrowthKeepsAndReportsRows(t *testing.T) {
 	clustertest.KillNodes(f.Nodes[2])
 	f.GrowTo(t, 2)
 	f.query("ALTER TABLE events ADD SHARDS")
-	movedIDs := findMovedIDs(30, 1, 1, 2)[28:]
+	idsOfThirdShard := findMovedIDs(60, 2, 2, 3) // A growth to 3 selects them whatever the original count is.
+	movedIDs := slices.DeleteFunc(findMovedIDs(60, 1, 1, 2), func(id int) bool { return id < 20 || !slices.Contains(idsOfThirdShard, id) })[:2]
 	for _, id := range movedIDs {
 		f.insertRange("events", id, id+1)
 	}
@@ -169,11 +183,14 @@ func TestAbandonedGrowthKeepsAndReportsRows(t *testing.T) {
 	clustertest.StartNodes(t, f.ListReplicas(2)...)
 	f.waitForCommand("restore --abandon-ddl --address s2r1", 0, "")
 	f.waitForCommand("status", 2, "an added shard whose DDL was given up")
+	if shardCount > 2 {
+		f.GrowTo(t, shardCount)
+	}
 	f.query("ALTER TABLE events ADD SHARDS")
 	const countRows = "SELECT count(), uniqExact(id) FROM events SETTINGS select_sequential_consistency = 1"
 	f.requireResult(countRows, "42\t21")
 	f.waitForCommand("salvage list --token "+buildInsert("", movedIDs[1]).Token, 2, "moved")
-	f.replayAndDiscardEqual(44, "1 insert")
+	f.replayAndDiscardEqual(44, 1)
 	f.requireResult(countRows, "44\t22")
 	f.insertRange("events", 0, 20)
 	for _, id := range movedIDs {
@@ -193,6 +210,6 @@ func TestSecondForcedRestoreListsMovedTokens(t *testing.T) {
 	clustertest.StartNodes(t, replicas...)
 	f.waitForCommand(fmt.Sprintf("restore --assume-lost %s --assume-lost %s", replicas[1].Name, replicas[2].Name), 3, "can have been stored again in another shard")
 	f.waitForCommand("restore --table default.events --omit-unproven 0,1", 0, "")
-	f.replayAndDiscardEqual(4, "1 insert")
+	f.replayAndDiscardEqual(4, 1)
 	f.requireResult("SELECT count(), uniqExact(id) FROM events", "4\t2")
 }

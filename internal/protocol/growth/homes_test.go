@@ -47,6 +47,24 @@ func TestHomesAreEvenAndOnlyMoveToAddedShards(t *testing.T) {
 	}
 }
 
+func TestHomesAfterAbandonedGrowthIncludeItsHomes(t *testing.T) {
+	const originalCount, shardCount = 4, 12
+	table := makeGrownTable(originalCount)
+	AddShards(table, shardCount, true)
+	for index := range 2000 {
+		blockID := identity.MakeTokenID(fmt.Sprint(index))
+		homes := FindHomes(table, blockID)
+		if expected := FindHomes(makeGrownTable(originalCount, shardCount), blockID).Present; homes.Present != expected {
+			t.Fatalf("token %d has the present home %d, expected %d", index, homes.Present, expected)
+		}
+		for abandonedCount := originalCount + 1; abandonedCount <= 2*shardCount; abandonedCount++ {
+			if home := FindHomes(makeGrownTable(originalCount, abandonedCount), blockID).Present; home <= shardCount && !slices.Contains(homes.ListShards(), home) {
+				t.Fatalf("token %d has the homes %v, without its home %d among %d shards", index, homes, home, abandonedCount)
+			}
+		}
+	}
+}
+
 func TestHomesNeverChange(t *testing.T) {
 	var actual [][]int
 	for _, token := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {

@@ -11,8 +11,14 @@ import (
 )
 
 // AddShards gives table, which has the version of its new entry, shardCount shards.
-func AddShards(table *schema.Table, shardCount int) {
+//
+// mayFollowAbandonedGrowth records one growth for each added shard. The homes of a token then include the one that any other count
+// has given it, so salvage and retries find the rows that such a shard returns. The present home is the same.
+func AddShards(table *schema.Table, shardCount int, mayFollowAbandonedGrowth bool) {
 	table.Growths = append(slices.Clip(table.Growths), schema.Growth{Version: table.Version, PreviousShardCount: table.ShardCount})
+	for count := table.ShardCount + 1; mayFollowAbandonedGrowth && count < shardCount; count++ {
+		table.Growths = append(table.Growths, schema.Growth{Version: table.Version, PreviousShardCount: count})
+	}
 	table.ShardCount, table.FenceVersion = shardCount, table.Version
 }
 

@@ -60,7 +60,7 @@ func (p *planner) addShards(name sql.TableName, commands []sql.AlterCommand) err
 		for shard := linked.ShardCount + 1; shard <= shardCount; shard++ {
 			table.UnstartedShards = append(slices.Clip(table.UnstartedShards), shard)
 		}
-		growth.AddShards(table.Definition, shardCount)
+		growth.AddShards(table.Definition, shardCount, table.GenerationIDs != nil)
 		growth.RecordOperations(table.Definition, table.Operations)
 		p.awaitTable(table)
 		p.describeEffect("ALTER TABLE %s %s TO %d", GetName(linked), sql.AddShards, shardCount)
