@@ -64,6 +64,7 @@ func TestFromPartsKeepsOneCopyOfReloadedRows(t *testing.T) {
 	f.Nodes[2].Kill() // It keeps the dropped rows.
 	f.dropPartition(f.Nodes[0], 1)
 	f.retryBatches(f.Nodes[0], false, batches[1])
+	f.waitForNoStagedFiles(f.Nodes[0]) // The rename can follow the response, and --from-parts holds an insert that has only staged files.
 	killNodes(f.Nodes[:2]...)
 	f.startWithoutJournals()
 	f.runRestore(0, "--from-parts", "--keep-unproven")
