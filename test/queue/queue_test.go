@@ -65,6 +65,7 @@ func TestDDLAppliesToQueuedRows(t *testing.T) {
 	f.commitDDL("ALTER TABLE events DROP PARTITION 0")
 	f.commitDDL("ALTER TABLE events ADD COLUMN weight UInt64 DEFAULT 10")
 	f.enqueue("kept", 7, 8)
+	f.requireError(client.Request{Query: "ALTER TABLE events DETACH PARTITION 0 SETTINGS distributed_ddl_task_timeout = 1"}, errcode.TableIsReadOnly, "must first be delivered")
 	f.startNodes(f.home...)
 	f.requireResult(selectBatches, "dropped\t[3]\nkept\t[7,8]")
 	f.requireResult("SELECT sum(weight) FROM events", "30")

@@ -86,6 +86,7 @@ func TestBackupAndDeleteRefuseDetachedQueuedRows(t *testing.T) {
 	for _, statement := range []string{"ALTER TABLE events ON CLUSTER default FREEZE WITH NAME 'backup'", "DELETE FROM events WHERE id = 2"} {
 		f.requireError(client.Request{Query: statement}, errcode.BadArguments, "partition ID 0 was detached while")
 	}
+	f.requireResult("SELECT count() FROM events", "0")
 	f.query("ALTER TABLE events ATTACH PARTITION 0")
 	f.requireResult("SELECT count() FROM events", fmt.Sprint(insertCount))
 }

@@ -31,6 +31,7 @@ type insertRun struct {
 	approve func(a *attempt, selections []insertion.Selection, proceed func(isApproved bool))
 	// isCanceled, if not nil, reports that the process of the run, a salvage, has ended.
 	isCanceled func() bool
+	isCommand  bool // An operator has started that salvage.
 	// observe gets each attempt whose commit was answered, and finish the last reply.
 	observe func(*attempt)
 	finish  func(replication.Reply)
@@ -59,7 +60,7 @@ func (r *insertRun) startAttempt() {
 			return
 		}
 		a.leader, a.reservedAt, a.reservation = leader, leader.applied, grant
-		r.oracle.isReplay[grant.Ticket] = r.isCanceled != nil
+		r.oracle.isReplay[grant.Ticket], r.oracle.isCommand[grant.Ticket] = r.isCanceled != nil, r.isCommand
 		selections := r.decisions.Select(grant)
 		if selections != nil {
 			a.parts = r.build(selections)

@@ -26,9 +26,10 @@ func listOffsets(offsets schema.StreamRange) (keys []offsetKey) {
 }
 
 // consumeOffsets checks that the history of m consumes each offset with one batch. Only a replay logs that again, or a
-// producer that adds nothing but the records which the history has never had.
+// producer that adds nothing but the records which the history has never had. An operator can give an offset without rows to another batch.
 func (o *oracle) consumeOffsets(m *model, entry *manifest.Entry, block manifest.InsertedBlock) {
-	isReplay := o.isReplay[manifest.Ticket{Epoch: entry.Position.Epoch, Sequence: entry.Insert.TicketSequence}]
+	ticket := manifest.Ticket{Epoch: entry.Position.Epoch, Sequence: entry.Insert.TicketSequence}
+	isReplay := o.isReplay[ticket]
 	o.log("entry %s has %s", entry.Position, block.Stream)
 	var shares []*share
 	for _, partIndex := range block.Parts {
@@ -42,7 +43,10 @@ func (o *oracle) consumeOffsets(m *model, entry *manifest.Entry, block manifest.
 	for _, key := range listOffsets(block.Stream) {
 		consumer, isConsumed := m.consumers[key]
 		hasRecord := hasRecordOf(shares, key)
-		if isReplay && isConsumed && consumer != block.Stream.OffsetRange && !m.hasRowsAt(key) {
+		isConsumedByEntry := slices.ContainsFunc(entry.Insert.Blocks, func(other manifest.InsertedBlock) bool {
+			return other.Stream == schema.StreamRange{Name: key.name, OffsetRange: consumer}
+		})
+		if o.isCommand[ticket] && isConsumed && !isConsumedByEntry && !m.hasRowsAt(key) {
 			o.recordCoverage("reassigned offset")
 		} else if isConsumed && (consumer != block.Stream.OffsetRange || !isReplay && (shares == nil || hasRecord && m.unrecorded[key] == nil)) {
 			o.fail("entry %s consumes offset %d of %s again, as %s after %s", entry.Position, key.offset, key.name, block.Stream.OffsetRange, consumer)
@@ -218,7 +222,8 @@ func (o *oracle) isResent(saved *share) bool {
 			isDropped := m.unrecorded[key] != nil || slices.ContainsFunc(m.removed, func(s loggedShare) bool {
 				// A record that was dropped before saved is no replacement: the offset had counted once, and saved has repeated it on another branch.
 				wasDropped, _ := o.catalog.committed.getRowState(s.share, saved.version)
-				return s.partition == saved.partition && slices.Contains(listOffsets(s.block.Stream), key) && o.isDropped(s.share) && !wasDropped
+				isRepeat := wasDropped && o.getRow(saved.key).supersededAt != 0
+				return s.partition == saved.partition && slices.Contains(listOffsets(s.block.Stream), key) && o.isDropped(s.share) && !isRepeat
 			})
 			isStored = isStored || m.consumers[key] != schema.OffsetRange{} && (!isDropped || isReported)
 		}

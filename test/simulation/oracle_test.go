@@ -21,6 +21,9 @@ type oracle struct {
 	contents  map[uint64][]insertRecord // Of each file that was built, by its attempt ID sum.
 	rows      map[rowKey]*rowFacts
 	isReplay  map[manifest.Ticket]bool // A salvage has reserved it.
+	isCommand map[manifest.Ticket]bool // An operator has started that salvage.
+	// hasKeptUnproven says that a leader has found unproven parts, and that a command has kept some of them.
+	hasKeptUnproven bool
 
 	// final is the applied history with the highest position, and acknowledged the highest that a client has learned.
 	final, acknowledged *history
@@ -64,7 +67,7 @@ func newOracle(g *group) *oracle {
 	return &oracle{
 		group: g, histories: map[historyKey]*history{{}: root}, positions: map[manifest.Position]*history{}, final: root, acknowledged: root,
 		processes: map[manifest.ProcessID]*processFacts{}, contents: map[uint64][]insertRecord{}, rows: map[rowKey]*rowFacts{},
-		isReplay: map[manifest.Ticket]bool{},
+		isReplay: map[manifest.Ticket]bool{}, isCommand: map[manifest.Ticket]bool{},
 	}
 }
 
@@ -87,7 +90,6 @@ func (o *oracle) observeNewGroup(n *node) {
 
 func (o *oracle) observeCommand(command *replication.RestoreCommand) {
 	o.flags.AssumeLost, o.flags.FromParts = o.flags.AssumeLost|command.AssumeLost, o.flags.FromParts || command.FromParts
-	o.flags.Choice.KeepsOthers = o.flags.Choice.KeepsOthers || command.Choice.KeepsOthers
 	if command.KeptHistory != 0 {
 		o.flags.AssumeLost |= manifest.AllReplicas &^ command.KeptHistory
 	}

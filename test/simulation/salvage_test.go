@@ -173,7 +173,7 @@ func (r *salvageRun) replayBatches(batches []replay.Batch, finish func()) {
 		blocks[index] = batch.OfferBlock(index, r.history.Table)
 	}
 	run := &insertRun{group: r.group, decisions: insertion.New(blocks, r.history.Table.Version, true)}
-	run.isCanceled = func() bool { return r.process != r.owner }
+	run.isCanceled, run.isCommand = func() bool { return r.process != r.owner }, r.isCommand
 	if r.isCommand && r.history.Definition.Growths != nil {
 		run.role = reservation.SalvageWrite
 		run.approve = func(a *attempt, _ []insertion.Selection, proceed func(bool)) { r.checkOtherHomes(batch, a, proceed) }
@@ -243,11 +243,13 @@ func (r *salvageRun) waitForLastCommit(finish func()) {
 }
 
 // checkHold checks that the ordinary fork needs no operator: a renamed file with an insert into one partition, and no later DDL.
-// A token that has moved is the exception.
+// The exception is a moved token in its present home, or one that an operator has replayed in a former home.
 func (r *salvageRun) checkHold(candidate replay.Candidate, reason replay.Reason) {
 	first, table := candidate.Shares[0], r.history.Table
 	isOrdinary := strings.HasSuffix(first.File.Name, ".part") && candidate.Block.PartitionCount == 1 && first.TableVersion == table.Version
-	isOrdinary = isOrdinary && (reason != replay.Moved || growth.FindHomes(r.history.Definition, candidate.Block.ID).Former == nil)
+	if homes := growth.FindHomes(r.history.Definition, candidate.Block.ID); reason == replay.Moved && homes.Former != nil {
+		isOrdinary = isOrdinary && homes.Present != r.shard && (first.GetOriginalVersion() == table.Version || !slices.Contains(homes.Former, r.shard))
+	}
 	if isOrdinary && first.File.HoldReason == "" && len(table.GenerationIDs) == 0 {
 		r.fail("%s is held as %s, although it is committed, whole and at the newest version", r.findRecord(first.File, candidate.Block).share, reason)
 	}
