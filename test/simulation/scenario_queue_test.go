@@ -17,13 +17,29 @@ var queueProfiles = []profile{
 	{name: "queue and lost DDL", shardCounts: []int{2}, hasVoters: true, wipe: true, emptyDisk: true, manyDisks: true, assumeLost: true},
 }
 
+func newQueueSchedule(seed uint64) *world {
+	faults := queueProfiles[seed%uint64(len(queueProfiles))]
+	faults.hasQueue = true
+	return newWorld(seed, faults)
+}
+
 // TestQueueSchedules runs a fifth of -schedules.
 func TestQueueSchedules(t *testing.T) {
-	runSchedules(t, func(seed uint64) *world {
-		faults := queueProfiles[seed%uint64(len(queueProfiles))]
-		faults.hasQueue = true
-		return newWorld(seed, faults)
-	}, max(*scheduleCount/5, 1), []string{"queued insert", "delivery", "duplicate delivery", "rejected insert", "complete read", "repeated read", "fork", "drop", "void"})
+	runSchedules(t, newQueueSchedule, max(*scheduleCount/5, 1),
+		[]string{"queued insert", "delivery", "duplicate delivery", "rejected insert", "complete read", "repeated read", "fork", "drop", "void"})
+}
+
+// With these seeds, a void of a queued part is requested while the entry that dequeues it is in flight.
+func TestRegressionQueueSchedules(t *testing.T) {
+	for _, seed := range []uint64{3300321344, 3300321757} {
+		w := newQueueSchedule(seed)
+		if w.profile.name != "queue and lost rows" {
+			t.Fatalf("seed %d selects the profile %q, expected that of its violation", seed, w.profile.name)
+		}
+		if failure := w.run(); failure != "" {
+			t.Errorf("violation with seed %d: %s", seed, failure)
+		}
+	}
 }
 
 // The script's shard queues the inserts of shard 2.

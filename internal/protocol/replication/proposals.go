@@ -30,6 +30,7 @@ type proposalState struct {
 	reads        []readWaiter
 	checkedRound uint64 // The last read index round after whose start the registry has confirmed the leader.
 	insertedAt   time.Duration
+	dequeueIndex uint64 // Of the last entry with a Dequeue.
 }
 
 // waiter is a request that is answered when the same two replicas have journaled index and hold rows.

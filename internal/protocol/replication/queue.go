@@ -29,7 +29,13 @@ func (g *Group) proposeDequeue(id uint64, request *Dequeue) {
 		g.reply(id, refuse(errcode.TableIsReadOnly, "the history does not have the queued parts of position %s", request.PlannedAt))
 	default:
 		g.propose(&manifest.Entry{Dequeue: &request.Dequeue}, waiter{id: id})
+		g.leadership.proposals.dequeueIndex = g.leadership.proposals.tip.Position.Index
 	}
+}
+
+// mayDequeue reports whether an entry that is proposed, but not applied, can remove parts of partitionID from the insert queue.
+func (g *Group) mayDequeue(partitionID string) bool {
+	return manifest.IsQueuePartition(partitionID) && g.leadership.proposals.dequeueIndex > g.manifest.Index()
 }
 
 // ListBacklogs returns the insert queue of the applied history. It is valid after TakeActions.

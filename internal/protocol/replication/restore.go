@@ -180,7 +180,7 @@ func (g *Group) proposeVoid(id uint64, voids []manifest.Void) {
 	for _, void := range voids {
 		parts := g.findExpectedParts([]manifest.Range{void.Range})
 		isOmitted := slices.Contains(g.getChoice().OmittedPartitions, void.Range.Partition) && void.Survivors == nil
-		if len(parts) != 1 || parts[0].GetRange() != void.Range || g.countHolders(parts[0]) > 0 && !isOmitted || !isSettled {
+		if len(parts) != 1 || parts[0].GetRange() != void.Range || g.countHolders(parts[0]) > 0 && !isOmitted || !isSettled || g.mayDequeue(void.Range.Partition) {
 			g.reply(id, Reply{Outcome: Outdated, Code: errcode.TableIsReadOnly, Message: "the missing parts have changed"})
 			return
 		}
