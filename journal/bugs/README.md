@@ -178,6 +178,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-102](WRONG-102.md): A retry was doubled after a salvage without a forced restore
 - [WRONG-103](WRONG-103.md): WITH FILL and shadowed WITH items differed from ClickHouse
 - [WRONG-104](WRONG-104.md): LIMIT 0 omitted the row of WITH TOTALS
+- [WRONG-105](WRONG-105.md): A materialized view wrapped dates and times that ClickHouse saturates
 
 ## Crashes and failed guards
 

@@ -36,6 +36,8 @@ const (
 	Version4
 	// SaturatesDates gives a Date after the range of DateTime the last whole day of that range, instead of wrapping.
 	SaturatesDates
+	// SaturatesTimes gives a Date32 or a DateTime64 outside the range of a Date or a DateTime the nearest value, instead of wrapping.
+	SaturatesTimes
 	// ExactFloats refuses an integer or a float that the target float would round.
 	ExactFloats
 	// inserted adds to Lossless the rules of ConvertInserted. SQL functions lack them, because stored expressions call those.

@@ -158,6 +158,9 @@ func EvaluateAs(expression sql.Expression, t *column.Type, options Options) (col
 // AcceptFailedRows names the planner's function that is 1 where its argument, a condition, is true or fails.
 const AcceptFailedRows = "#acceptFailedRows"
 
+// CastWithSaturation names the planner's CAST that gives a date or a time outside the range of the type the nearest value.
+const CastWithSaturation = "#castWithSaturation"
+
 // maximumResultTypeCount bounds a nested tuple, which can double with each subquery.
 const maximumResultTypeCount = 1 << 14
 
@@ -253,6 +256,9 @@ func (c *compiler) build(expression sql.Expression) *graph.Node {
 	case *sql.Lambda:
 		return function.NewAnnotated(&function.Lambda{ParameterCount: len(e.Parameters), Build: c.bindLambda(e)})
 	case *sql.Function:
+		if e.Name == CastWithSaturation && len(e.Arguments) == 2 {
+			return c.builder.CastWithSaturation(c.compile(e.Arguments[0]), c.compile(e.Arguments[1]))
+		}
 		if e.Name == AcceptFailedRows && len(e.Arguments) == 1 {
 			return c.builder.AcceptFailedRows(c.compile(e.Arguments[0]))
 		}

@@ -117,3 +117,20 @@ CREATE TABLE listed (key UInt32, a UInt64, flag UInt8) ENGINE = SummingMergeTree
 INSERT INTO listed VALUES (1, 2, 1);
 INSERT INTO listed VALUES (1, 3, 1);
 SELECT * FROM listed FINAL;
+
+-- A result of a view saturates at the range of its column. A default of the target wraps.
+CREATE TABLE spans (id UInt8, time DateTime64(9), optional Nullable(DateTime64(3, 'Asia/Tokyo')), wide_day Date32, day Date) ENGINE = MergeTree ORDER BY id;
+CREATE TABLE span_bounds (parity UInt8, first DateTime, last Nullable(DateTime('Asia/Tokyo'))) ENGINE = MergeTree PARTITION BY toDate(first) ORDER BY parity;
+CREATE MATERIALIZED VIEW span_bounds_view TO span_bounds AS SELECT id % 2 AS parity, min(time) AS first, max(optional) AS last FROM spans GROUP BY parity;
+CREATE TABLE narrow_spans (id UInt8, time DateTime64(9), a DateTime, b Nullable(DateTime('Asia/Tokyo')), c Array(DateTime), d Date, e Nullable(Date), f Date, g DateTime, h DateTime, i DateTime('America/New_York'), j DateTime('Asia/Tokyo'), k DateTime DEFAULT time, l DateTime) ENGINE = MergeTree ORDER BY id;
+CREATE MATERIALIZED VIEW narrow_spans_view TO narrow_spans AS SELECT id, time, time AS a, optional AS b, [time] AS c, time AS d, optional AS e, wide_day AS f, wide_day AS g, day AS h, wide_day AS i, wide_day AS j, toDateTime64('1960-01-01 00:00:00', 3) AS l FROM spans;
+INSERT INTO spans VALUES (0, '2020-01-01 00:00:00.9', '2020-01-01 00:00:00.9', '2020-01-01', '2020-01-01'), (1, '2106-02-07 06:28:15.9', NULL, '2106-02-07', '2106-02-07');
+INSERT INTO spans VALUES (2, '1960-01-01 00:00:00', '2200-01-01 00:00:00', '1960-01-01', '1970-01-01'), (3, '2200-01-01 00:00:00', '1960-01-01 00:00:00', '2200-01-01', '2149-06-06');
+INSERT INTO spans VALUES (4, '1969-12-31 23:59:59.5', '1970-01-01 08:59:59.5', '1969-12-31', '1970-01-02'), (5, '2106-02-07 06:28:16', '2106-02-07 15:28:16', '1970-01-02', '2106-02-06');
+SELECT parity, min(first), max(last) FROM span_bounds GROUP BY parity ORDER BY parity;
+SELECT * FROM narrow_spans ORDER BY id;
+SELECT id FROM narrow_spans WHERE a < '2000-01-01 00:00:00' AND f < '2000-01-01' ORDER BY id;
+SELECT id FROM narrow_spans WHERE a > '2100-01-01 00:00:00' AND d > '2100-01-01' ORDER BY id;
+ALTER TABLE spans DROP PARTITION tuple();
+SELECT parity, min(first), max(last) FROM span_bounds GROUP BY parity ORDER BY parity;
+SELECT * FROM narrow_spans ORDER BY id;

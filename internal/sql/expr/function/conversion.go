@@ -184,6 +184,14 @@ func (b *Builder) Convert(node *Node, t *column.Type) *Node {
 	return b.convertWithMode(node, t, 0)
 }
 
+// CastWithSaturation is CAST of arguments, but gives a date or a time outside the range of the type the nearest value.
+func (b *Builder) CastWithSaturation(arguments ...*Node) *Node {
+	if b.name = "CAST"; b.err != nil {
+		return arguments[0]
+	}
+	return bindCast(cast.SaturatesTimes, false, (*Builder).convertExplicitly)(b, arguments)
+}
+
 // convert is an implicit conversion. Unlike CAST, it keeps the value of a UInt8 that becomes a Bool.
 func (b *Builder) convert(node *Node, t *column.Type) *Node { return b.convertImplicitly(node, t, 0) }
 

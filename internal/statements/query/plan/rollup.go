@@ -7,6 +7,8 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/cast"
+	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/sql/settings"
 )
 
@@ -172,7 +174,12 @@ func (a *analyzer) completeRows(view relation, target *schema.Table) error {
 			}
 			name, isColumn := a.getColumnName(value)
 			if !isColumn || !a.types[name].Equal(stored.Type) {
-				names, err := a.addColumns(pipeline, newCast(value, stored.Type))
+				conversion := newCast(value, stored.Type)
+				// As in ClickHouse, a result of the view saturates, which keeps the order for min and max, and a default wraps.
+				if index := slices.Index(view.names, stored.Name); index >= 0 && cast.CanWrapTime(a.types[pipeline.Output[index]], stored.Type) {
+					conversion = sql.NewCall(expr.CastWithSaturation, value, &sql.Literal{Value: stored.Type.String()})
+				}
+				names, err := a.addColumns(pipeline, conversion)
 				if err != nil {
 					return err
 				}

@@ -185,7 +185,7 @@ func checkStoredAggregate(function string, t *column.Type, target *schema.Table,
 		return refuseView("sums many inserts at once, which could overflow the type %s of column %s; declare it as %s", stored.Type, sql.QuoteName(stored.Name), t)
 	}
 	changesSign := stored.Type.Kind == column.KindUInt64 && t.Kind.IsSigned() || stored.Type.Kind == column.KindInt64 && t.Kind == column.KindUInt64
-	// The OpenTelemetry exporter needs this conversion. It keeps the order of all times that a DateTime can hold.
+	// The OpenTelemetry exporter needs this conversion. It saturates, so it keeps the order.
 	dropsFraction := t.Kind == column.KindDateTime64 && stored.Type.Kind == column.KindDateTime
 	if (function == "min" || function == "max") && (!isWide || changesSign) && !dropsFraction {
 		return refuseView("applies %s before the conversion to %s, which could change the order; declare column %s as %s", function, stored.Type, sql.QuoteName(stored.Name), t)
