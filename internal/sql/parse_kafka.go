@@ -1,6 +1,10 @@
 package sql
 
-import "regexp"
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
 
 // KafkaAction is the operation of SystemKafka.
 type KafkaAction string
@@ -44,8 +48,15 @@ const HiddenSecret = "[HIDDEN]"
 var secretPattern = regexp.MustCompile(`(?i)sasl[._]password|key[._]password|jaas[._]config|\b(source|backup|restore)\b(?s:.*?)\bpassword\b|` +
 	`\b(backup|restore)\b(?s:.*?)\b(s3|azureblobstorage)\s*(\(|/\*|--|#)`)
 
+// secretWords has a word of each alternative of secretPattern, which scans only about 10 MB a second.
+var secretWords = []string{"PASSWORD", "JAAS", "S3", "AZUREBLOBSTORAGE"}
+
 // HideSecrets returns the text of a statement up to its first secret. It needs no valid syntax.
 func HideSecrets(text string) string {
+	upperText := strings.ToUpper(text)
+	if !slices.ContainsFunc(secretWords, func(word string) bool { return strings.Contains(upperText, word) }) {
+		return text
+	}
 	if location := secretPattern.FindStringIndex(text); location != nil {
 		return text[:location[1]] + " = '" + HiddenSecret + "' ..."
 	}
