@@ -45,6 +45,12 @@ of a projection. An expiry is therefore a delete whose condition is the TTL at a
 
 A projection's cached states are keyed by the parts that they cover. The key now includes their deleted rows, so only the partitions with a match are computed again.
 
+**A load reported success, and returned no row.** `TestLoadDetectsReloadedRewriteOfExpiredRows` failed once under load, and 12 of 12 times with a check of the TTL every 0.5 ms. No cache or stale read was involved.
+
+- `FindExpiry` dropped whole parts before its shard had logged `MODIFY TTL`, so it dropped none, and then waited for that version to search the rows. An expiry followed, which leaves the inserts in the table. Both steps now wait for the version.
+- `ATTACH BACKUP` skips such inserts, and said so only with `allow_deleted_rows = 1`, although expired rows return without that setting. This needed no race for a partly expired part.
+  It now gets code 36 if an expiry of an earlier TTL matches a row of the backup. An error for every expiry would also fail each repeated load under an unchanged TTL.
+
 ## Measurements
 
 `go run ./bench delete --repeats 2` erases users with one row in each of the 7 parts of 100 million rows, so every part is rewritten. One run on an idle machine with

@@ -128,14 +128,14 @@ func findGranule(ctx context.Context, table *schema.Table, file *part.File, layo
 	return false, nil
 }
 
-// ExpireParts drops the expired parts of a table now. It fails unless this node leads its shard.
-func (h *Host) ExpireParts(ctx context.Context, tableUUID string) error {
+// ExpireParts drops the expired parts of a table, once its shard has logged tableVersion. It fails unless this node leads that shard.
+func (h *Host) ExpireParts(ctx context.Context, tableUUID string, tableVersion uint64) error {
 	g, err := h.getGroup(tableUUID)
 	if err != nil {
 		return err
 	}
 	// The leader examines only the parts that it holds.
-	snapshot, err := g.waitForSnapshot(ctx, part.ReadOptions{WaitForLeader: true})
+	snapshot, err := g.waitForSnapshot(ctx, part.ReadOptions{WaitForLeader: true, MinimumVersion: tableVersion})
 	if err != nil {
 		return err
 	}
@@ -152,7 +152,7 @@ func (h *Host) ExpireParts(ctx context.Context, tableUUID string) error {
 func (h *Host) FindExpiry(ctx context.Context, tableUUID string, tableVersion uint64, partitionID string) (int64, error) {
 	g, err := h.getGroup(tableUUID)
 	if err == nil {
-		err = h.ExpireParts(ctx, tableUUID)
+		err = h.ExpireParts(ctx, tableUUID, tableVersion)
 	}
 	if err != nil {
 		return 0, err

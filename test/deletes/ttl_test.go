@@ -15,6 +15,23 @@ func formatRows(partition int) string {
 	return fmt.Sprintf(" (%d, now() - INTERVAL 40 DAY, 30, 'expired-%[1]d'), (%[1]d, now() - INTERVAL 40 DAY, 400, ''), (%[1]d, now(), 60000, '')", partition)
 }
 
+func TestLoadReportsExpiredRowsThatCannotReturn(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	const load = "ALTER TABLE t ATTACH BACKUP 'before'"
+	f.run("CREATE TABLE t"+expiringColumns, "INSERT INTO t VALUES"+formatRows(1)+", (2, now(), 1, ''), (2, now(), 2, '')", "ALTER TABLE t FREEZE WITH NAME 'before'",
+		"DELETE FROM t WHERE days = 1", "ALTER TABLE t MODIFY TTL time + toIntervalDay(days) SETTINGS mutations_sync = 2")
+	f.node.WaitForResult(t, "SELECT min(is_done) FROM system.mutations", "1") // The entry that finishes a delete interrupts a load.
+
+	// Neither a deleted row nor one that the present TTL has expired is expected to return.
+	f.run(load, "ALTER TABLE t REMOVE TTL", load+" PARTITION 2")
+	f.expectError(load, "Their partition IDs: '1'")
+	f.expectResult("SELECT days FROM t ORDER BY days", "2, 400, 60000")
+
+	f.run("ALTER TABLE t DROP PARTITION 1", load+" PARTITION 1", load)
+	f.expectResult("SELECT days FROM t ORDER BY days", "2, 30, 400, 60000")
+}
+
 func TestTTLRemovesSingleRows(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 2)

@@ -69,7 +69,7 @@ func (x *execution) materializeTTL(ctx context.Context, name sql.TableName, comm
 		return errcode.New(errcode.NotImplemented, "the TTL of %s is from before `lodestone upgrade finalize`, and drops only whole parts; "+
 			"after that command, MODIFY TTL makes it remove single rows", ddl.GetName(table))
 	}
-	request := maintenanceRequest{Action: expirePartsAction, TableUUID: table.UUID}
+	request := maintenanceRequest{Action: expirePartsAction, TableUUID: table.UUID, TableVersion: table.Version}
 	if request.PartitionID, err = ddl.GetPartitionID(table, command.Partition); err == nil {
 		err = x.archiveRollups(ctx, table)
 	}

@@ -121,7 +121,7 @@ func (e *Engine) handleMaintenance(ctx context.Context, request *maintenanceRequ
 	case eraseConditionsAction:
 		err = host.EraseConditions(ctx, request.TableUUID, request.TableVersion)
 	case expirePartsAction:
-		err = host.ExpireParts(ctx, request.TableUUID)
+		err = host.ExpireParts(ctx, request.TableUUID, request.TableVersion)
 	case removeDroppedColumnsAction:
 		err = host.RemoveDroppedColumns(ctx, request.TableUUID, request.TableVersion, request.PartitionID)
 	case string(sql.Freeze):

@@ -35,6 +35,8 @@ type backupLoad struct {
 	snapshot    *part.Snapshot
 	files       []*replay.File
 	wasDetached map[*replay.File]bool // At the FREEZE.
+	// earlierExpiries holds the expiries of a TTL that has since been changed or removed. It can be nil.
+	earlierExpiries *part.Deletes
 }
 
 // openLoad opens the requested parts of list with openFile. The caller closes the result.
@@ -55,6 +57,7 @@ func (g *Backups) openLoad(ctx context.Context, request BackupRequest, directory
 		load.replayer, table = g.createReplayer(), g.Machine.GetTable()
 		// A backup is the remedy for a wrong TTL. Its rows expire again if the present one says so.
 		load.setDeletes(g.Group.CreateDeletes(func(d schema.Delete) bool { return d.Expiry == nil && !request.AllowsDeletedRows }))
+		load.earlierExpiries = g.Group.CreateDeletes(func(d schema.Delete) bool { return d.Expiry != nil && d.Expiry.TTL != load.table.TTL })
 		return table != nil && table.Version >= request.TableVersion
 	})
 	if err != nil {
@@ -127,9 +130,12 @@ func (g *Backups) loadBackup(ctx context.Context, request BackupRequest, directo
 	}
 	var unchangedIDs []string
 	if request.AllowsDeletedRows {
-		if unchangedIDs, err = r.listPartitionsWithLaterDeletes(); err != nil {
-			return err
-		}
+		unchangedIDs, err = r.listPartitionsWithLaterDeletes()
+	} else {
+		unchangedIDs, err = r.listPartitionsWithExpiredRows(ctx, files)
+	}
+	if err != nil {
+		return err
 	}
 	r.snapshot.Release()
 	r.isCommanded = true
@@ -167,7 +173,7 @@ func (g *Backups) loadBackup(ctx context.Context, request BackupRequest, directo
 	case err == nil && withheldIDs != nil:
 		return errcode.New(errcode.BadArguments, "the backup also has rows that were detached at its FREEZE, and that the table lacks; all others were loaded. "+
 			"Add them as visible rows with SETTINGS allow_non_empty_tables = 1. Their partition IDs: %s", replay.FormatPartitionIDs(withheldIDs))
-	case err == nil && unchangedIDs != nil:
+	case err == nil && len(unchangedIDs) > 0:
 		return errcode.New(errcode.BadArguments, "no row that a DELETE or the TTL has removed returns to an insert that the table still has; all other inserts "+
 			"were loaded. To return those rows, FREEZE the table under another name, drop these partitions, and load first this backup and then that one "+
 			"with allow_non_empty_tables = 1. Their partition IDs: %s", replay.FormatPartitionIDs(unchangedIDs))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"syscall"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -110,6 +111,29 @@ func (l *backupLoad) listPartitionsWithLaterDeletes() (ids []string, _ error) {
 		}
 	}
 	return ids, nil
+}
+
+// listPartitionsWithExpiredRows is listPartitionsWithLaterDeletes for the partitions in which l.earlierExpiries removes a row of files.
+func (l *backupLoad) listPartitionsWithExpiredRows(ctx context.Context, files []*replay.File) ([]string, error) {
+	if l.earlierExpiries == nil {
+		return nil, nil
+	}
+	l.earlierExpiries.CheckVersion = nil // A load accepts a file with an abandoned delete.
+	hasExpiredRow, reader := map[string]bool{}, part.NewReader(l.table, l.mergeOptions.Defaults)
+	for _, file := range files {
+		if hasExpiredRow[file.Partition] {
+			continue
+		}
+		if err := l.earlierExpiries.VisitDeletedRows(ctx, reader, l.handles[file], func() error { return l.reportProgress(ctx) },
+			func(uint64) bool { hasExpiredRow[file.Partition] = true; return false }); err != nil {
+			return nil, err
+		}
+	}
+	if len(hasExpiredRow) == 0 {
+		return nil, nil
+	}
+	ids, err := l.listPartitionsWithLaterDeletes()
+	return slices.DeleteFunc(ids, func(id string) bool { return !hasExpiredRow[id] }), err
 }
 
 func (p *salvagePass) canJudge(file *replay.File) (canJudge bool) {
