@@ -68,6 +68,9 @@ Open: after an abandoned growth, a new one with another count can give a token a
 [The review](partial-batches.md#the-review-of-the-oracle) had found a scan exact, but open to the later return of the batch that really consumed the offsets. Two indexes in the manifest close that:
 `ReconsumedAt` outdates a scan, and `ReassignedAt` ends the proofs of all earlier batches. A list of the reassigned ranges would hold fewer of those, but would grow.
 
+The scan made the mutation `stream-superseded-after-drop` pass unnoticed. I suspected the oracle, but no row was lost: only the operator's command had judged the file after the drop,
+and that now replays it. The periodic review has no scan, so it still needs the rule. The scenario now runs one before the command.
+
 ## The oracle
 
 | Allowance | Change |

@@ -255,7 +255,8 @@ func runSalvageOverlapsResentBatch(s *script, r1, r2, r3 *node) {
 	s.checkCopies(last, "3", 1)
 }
 
-// The drop spares the abandoned batch, which is then the only copy of its records.
+// The drop spares the abandoned batch, which is then the only copy of its records. A periodic review has no OffsetCheck, so it gets
+// the verdict SupersededRange, and must keep the file for the operator's replay.
 func runResentBatchIsDroppedBesideDetachedOne(s *script, r1, r2, r3 *node) {
 	forkAfter(s, r1, r2, r3, func() { s.saveBatch(0, 2) })
 	s.execute("ALTER TABLE t DETACH PARTITION 3")
@@ -264,6 +265,10 @@ func runResentBatchIsDroppedBesideDetachedOne(s *script, r1, r2, r3 *node) {
 	s.waitForSync(r3, r1, r2)
 	s.checkHeld(r2, replay.Detached)
 	s.execute("ALTER TABLE t DROP PARTITION 3")
+	s.execute("ALTER TABLE t ATTACH PARTITION 3")
+	s.waitForSync(r3, r1, r2)
+	r2.deliver(r2.process, func() { r2.resolveHeldFiles(false) })
+	s.runFor(electionTime)
 }
 
 // voidLastBatch gives up a batch that only r2, which is down, has.
