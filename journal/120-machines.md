@@ -35,7 +35,7 @@ It was current after 71.9 s, with 2.55 CPU-seconds per million rows. Writes resu
 ## The second set of machines
 
 Further questions: does a slow machine set the pace, what does the insert queue cost and gain at 40 and 333 shards, and how long does a zone stall a shard?
-These machines were more contended: the median lost 10 to 14% of its time, and the worst 65%. [Performance](../docs/performance.md#120-machines-with-ordinary-clients) has the final figures.
+These machines were more contended: the median lost 10 to 14% of its time, and the worst 65%. [Another entry](earlier-measurements.md#120-machines-with-ordinary-clients) has the final figures.
 Each row is one reference drill with a wipe, in which the lagging replicas lacked about 2 GB.
 
 | Build | Change | Time to current, s | Resume, s | CPU-s per million rows | Dashboard p50; p99, s |
