@@ -7,6 +7,7 @@
 3. The noise of those machines hid the answer. So on 40 shards, with the rules in rotation within one drain: which is fastest?
 4. With 999 nodes on the 120 machines: do fewer and cheaper handshakes bring the resume under 10 s, and what is left in the profile?
 5. On 4 shards of eight-core machines: is a shard within reach of 2.5 million rows/s, beside 1,000 queries a second and a frozen zone? Only then do all 40 run.
+6. After the changes: what are the worst of three runs, the rollup, and the three losses with 999 nodes? And do 40 shards of eight-core machines reach 100 million rows/s?
 
 ## Method
 
