@@ -27,6 +27,8 @@ const (
 	minParallelBatchBytes = 2 << 20
 	minIdleCoreCount      = 3
 	buildTimeDivisor      = 4
+	// idleQueueDelay is the wait of a backfill from other nodes while a core is idle. journal/time-tables.md has its gain.
+	idleQueueDelay = 40 * time.Millisecond
 	// queueTimeout bounds the wait for the start of a batch while the queue saves none.
 	queueTimeout = 5 * time.Second
 	// minSaveTime is the remaining time below which an insert joins no batch, which would get its deadline.
@@ -196,7 +198,7 @@ func (c *combiner) startBatches(key queueKey, q *queue) {
 		q.timer.Stop()
 	}
 	for len(q.requests) > 0 && q.runningCount < c.maxRunningCount {
-		if remainingDelay := q.getStartDelay(key.lane); remainingDelay > 0 && !c.canUseIdleCore(q) {
+		if remainingDelay := c.shortenDelay(q, q.getStartDelay(key.lane)); remainingDelay > 0 && !c.canUseIdleCore(q) {
 			c.startTimer(key, q, remainingDelay)
 			return
 		}
@@ -211,6 +213,20 @@ func (c *combiner) startBatches(key queueKey, q *queue) {
 	} else {
 		delete(c.queues, key)
 	}
+}
+
+// shortenDelay ends the wait of a relayed backfill after idleQueueDelay while a core is idle. Its clients wait for every shard in turn, so
+// only the shards that are short of CPU time should make them wait for larger parts.
+func (c *combiner) shortenDelay(q *queue, delay time.Duration) time.Duration {
+	first := q.requests[0]
+	if !first.lane.isBulk || !first.isForwarded || len(first.partitions) >= scatteredPartitionCount {
+		return delay
+	}
+	remainingTime := idleQueueDelay - time.Since(first.queueTime)
+	if remainingTime <= 0 && c.countIdleCores() == 0 {
+		remainingTime = idleQueueDelay / 4
+	}
+	return min(delay, remainingTime)
 }
 
 // canUseIdleCore reports whether a batch starts early, because one build uses one core.
