@@ -44,7 +44,11 @@ func (f *formatter) writeCallName(call *Function) {
 	}
 	switch {
 	case isPlainCall(call, "array"):
-		writeNames("[", unifyArrayLiteral(call).Arguments, "]")
+		if literal, isLiteral := unifyArrayLiteral(call); isLiteral {
+			f.writeLiteralName(literal)
+		} else {
+			writeNames("[", call.Arguments, "]")
+		}
 		return
 	case !isPlainCall(call, "tuple"):
 		f.write(call.Name)
@@ -62,8 +66,20 @@ func (f *formatter) writeCallName(call *Function) {
 	}
 }
 
+// writeLiteralName writes a result of unifyArrayLiteral, whose nested arrays are already unified.
+func (f *formatter) writeLiteralName(e Expression) {
+	array, isArray := e.(*Function)
+	if !isArray {
+		f.writeColumnName(e)
+		return
+	}
+	f.write("[")
+	writeList(f, array.Arguments, ", ", f.writeLiteralName)
+	f.write("]")
+}
+
 // unifyArrayLiteral returns array with its numbers in their common type, if it consists of only brackets and literals.
-func unifyArrayLiteral(array *Function) *Function {
+func unifyArrayLiteral(array *Function) (Expression, bool) {
 	isLiteral, hasFloat, hasInteger := true, false, false
 	Walk(array, func(node Expression) bool {
 		switch node := node.(type) {
@@ -82,9 +98,9 @@ func unifyArrayLiteral(array *Function) *Function {
 		return isLiteral
 	})
 	if !isLiteral || !hasFloat && !hasInteger {
-		return array
+		return array, isLiteral
 	}
-	return convertNumbers(array, hasFloat).(*Function)
+	return convertNumbers(array, hasFloat), true
 }
 
 // convertNumbers returns e with its booleans as integers. With toFloat, those and the other integers become floats.
