@@ -20,6 +20,8 @@ type history struct {
 	model         *model // Nil until a replica has applied the entry.
 	// registryHistory is set in the first entry after --from-parts. It is the log of the valid registry that the candidate read, or nil.
 	registryHistory *history
+	// hasTwoOldDisks marks an epoch start of all three replicas, of which two report from disks that are not intact.
+	hasTwoOldDisks bool
 }
 
 func (h *history) String() string { return h.head.Position.String() }
@@ -45,15 +47,15 @@ func (h *history) maySupersede(other *history) bool {
 	return h.contains(other) || h.forkIndex > 0 && !other.contains(h.getAncestor(h.forkIndex))
 }
 
-// mayReplaceEmptyFork reports whether h has left the branch of fork by a forced epoch start, and lacks nothing of fork but
-// epoch starts, the first of which was forced too. fork has then neither taken an insert nor confirmed a read.
+// mayReplaceEmptyFork reports whether h has left the branch of fork by an epoch start that is forced or hasTwoOldDisks, and lacks nothing
+// of fork but epoch starts, the first of which was forced. fork has then neither taken an insert nor confirmed a read.
 func (h *history) mayReplaceEmptyFork(fork *history) bool {
 	isForced := func(start *history) bool {
 		return start.entry != nil && start.entry.EpochStart != nil && start.entry.EpochStart.AssumedLost != 0
 	}
 	for ; fork.entry != nil && fork.entry.EpochStart != nil; fork = fork.parent {
 		if h.contains(fork.parent) {
-			for ; h.getIndex() >= fork.getIndex() && !isForced(h); h = h.parent {
+			for ; h.getIndex() >= fork.getIndex() && !isForced(h) && !h.hasTwoOldDisks; h = h.parent {
 			}
 			return isForced(fork) && h.getIndex() >= fork.getIndex()
 		}

@@ -150,6 +150,10 @@ func (o *oracle) createHistory(p *process, entry *manifest.Entry) *history {
 		h.registryHistory = p.readHistory
 	}
 	h.isBeforeStart = !o.catalog.committed.tables[o.shard-1].IsStarted
+	if entry.EpochStart != nil {
+		counts := o.countReportedStates(h)
+		h.hasTwoOldDisks = counts[intactDisk] == 1 && counts[emptyDisk]+counts[oldDisk] == 2
+	}
 	damage := p.readDamage
 	if entry.EpochStart != nil && p.partialImage != nil && o.mayGiveUpPartialRegistry(h, p.partialImage) {
 		damage.isVisible = true
@@ -171,14 +175,19 @@ func (o *oracle) mayGiveUpPartialRegistry(start *history, image *registry.Image)
 	return start.entry.EpochStart.AssumedLost != 0 && !isContinued
 }
 
-// mayLoseEntries is the fault model. It reports whether the epoch that start begins may lack committed entries.
-func (o *oracle) mayLoseEntries(start *history, damage registryDamage) bool {
-	var counts [oldDisk + 1]int
+// countReportedStates counts the reporters of the epoch that start begins, by the state of their disks.
+func (o *oracle) countReportedStates(start *history) (counts [oldDisk + 1]int) {
 	for replica, id := range start.entry.EpochStart.Processes {
 		if reporter := o.processes[id]; reporter != nil {
 			counts[o.getReportedState(reporter, replica, start)]++
 		}
 	}
+	return counts
+}
+
+// mayLoseEntries is the fault model. It reports whether the epoch that start begins may lack committed entries.
+func (o *oracle) mayLoseEntries(start *history, damage registryDamage) bool {
+	counts := o.countReportedStates(start)
 	reportCount, assumedLost := counts[intactDisk]+counts[emptyDisk]+counts[oldDisk], start.entry.EpochStart.AssumedLost
 	switch {
 	case counts[intactDisk] >= 2 || damage == registryDamage{}:

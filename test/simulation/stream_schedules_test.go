@@ -36,7 +36,7 @@ func TestStreamSchedules(t *testing.T) {
 func TestRegressionStreamSchedules(t *testing.T) {
 	for seed, profileName := range map[uint64]string{
 		112793: "moves and repeated forks", 117722: "all faults", 118151: "moves and lost DDL", 280110602: "moves and repeated forks", 280118449: "lost journals",
-		280401518: "moves and lost DDL", 3100000966: "repeated forks",
+		280401518: "moves and lost DDL", 3100000966: "repeated forks", 3300632330: "moves and repeated forks",
 	} {
 		faults := streamProfiles[slices.IndexFunc(streamProfiles, func(p profile) bool { return p.name == profileName })]
 		faults.hasStreams = true
