@@ -61,7 +61,7 @@ Voiding those parts without a question would be exact, but would send a whole sh
 so the held files had two identities with one token. The lookup in the other home sent both in one request, where the second counts as a duplicate of the first. It was listed as `equal`,
 and the check's operator discarded it. Each request now has distinct tokens. The simulator sends each lookup by itself, and so could not show that.
 
-Open: after an abandoned growth, a new one with another count can give a token a home other than the shard that has it.
+After an abandoned growth, a new one with another count could give a token a home other than the shard that has it. [The review](check-schedules.md#an-abandoned-growth-with-another-count) closed that.
 
 ## A held batch could not be replayed
 
