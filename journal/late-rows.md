@@ -4,7 +4,7 @@
 
 With 5% late rows over 2,160 hourly partitions, an insert of 10,000 rows makes 446 parts, most of them with one row. At 5 such inserts a second, 76083bc reached
 223,000 parts in two minutes, or nearly stopped, and `status` said `HEALTHY`. Its limits counted one partition, and no partition had more than 110 parts.
-The aim was a drain within 3 times that of the same rows in one partition. **It is missed**: see [the result](#result), and [that with inline parts](#inline-parts).
+The aim was a drain within 3 times that of the same rows in one partition. **It is missed**: see [the result](#result), [that with inline parts](#inline-parts), and [a repeat](#a-repeat-at-44c242ea), in which Zipf loaders are at the limit.
 
 ## The unit of storage
 
@@ -109,6 +109,22 @@ Zipf loaders, one run before the last kept change took 55.6 s on a disturbed mac
 I expected the last loader's latency to limit the drain. It does not: an insert takes 18 ms on an idle shard, and the nodes use five of their six cores to the end.
 What remains is about 50 µs for each part on each replica. No function has more than 7% of it, and most is cache misses on parts that arrived seconds earlier.
 Only fewer parts would change that much, so the part with rows of many partitions is still the next design.
+
+## A repeat at 44c242ea
+
+`lodestone drill --reference --pin --zipf-loaders --backlog-rows 10000000 --parts 80 --lag-rows 100000 --prepare-mib 2200 --steady 2s --degraded 1s --outage 1s --seed N`, without and
+then with `--late-fraction 0.05`, for N from 101 to 103. The virtual machines had 32 Zen 3 CPUs and one disk, and ran nothing else. All rows were verified.
+
+| Figure | One partition | With late rows | Ratio in each pair |
+| --- | --- | --- | --- |
+| Time to current, s | 4.4, 5.1, 7.5 | 15.1, 14.6, 19.8 | **3.45**, 2.87, 2.63 |
+| CPU-seconds per million rows | 1.42, 1.70, 2.54 | 7.02, 6.98, 9.30 | 5.0, 4.1, 3.7 |
+| Live insert p99 in the drain, ms | 48, 53, 148 | 297, 306, 431 | |
+| Dashboard p99, ms | 91, 78, 164 | 284, 246, 605 | |
+| Peak memory of a node, MiB | 511, 483, 508 | 1,022, 1,086, 1,036 | |
+
+**This does not establish the aim of 3.** The third pair ran on a second machine, whose CPUs waited for the host for 14 s in the run with one partition and 2 s in the other, which lowers its ratio.
+The first two pairs waited for under 0.3 s, and their sums have a ratio of 3.1. Equal loaders, which had 4.1, were not repeated.
 
 ## What still grows with the table
 

@@ -79,6 +79,22 @@ The first three rows have starts that divide a minute. In the drill's seed each 
 One reference drill of one shard, with two pinned cores for each node and tmpfs, then took 12.8 s without the rollup and 16.2 s with it, at 1.08 and 1.50 CPU-seconds per million rows.
 That is 27% more, against a target of 25%. The dashboard's p99 fell from 271 to 82 ms; half of its queries differ between the two. Both ran at once, on an otherwise idle machine with a third drill.
 
+## The drain on a quiet machine
+
+`lodestone drill --reference --pin --prepare-mib 4300 --seed N` at 44c242ea, with and without `--rollup`, for N from 101 to 103, on a tmpfs. The machine had 32 Zen 3 CPUs and ran nothing else.
+The drills of a pair started 2 s apart on 16 CPUs each, and exchanged those CPUs in each pair. All rows were verified.
+
+| Figure | Without the rollup | With it | Ratio in each pair |
+| --- | --- | --- | --- |
+| Time to current, s | 11.4, 10.8, 10.0 | 14.5, 14.8, 15.4 | **1.27, 1.38, 1.54** |
+| CPU-seconds per million rows | 1.12, 1.05, 0.98 | 1.41, 1.45, 1.50 | 1.26, 1.39, 1.53 |
+| Live insert p99 in the drain, ms | 40, 33, 33 | 35, 42, 49 | |
+| Dashboard p99, ms; half of the queries differ | 168, 251, 168 | 51, 82, 70 | |
+| Peak memory of a node, MiB | 853, 841, 815 | 1,095, 1,091, 1,101 | |
+
+**Every pair misses the target of 1.25.** The rollup adds 0.3 to 0.5 CPU-seconds per million rows, and the time follows the CPU time. The CPUs waited for the host for 0.6, 2.3 and 8.7 s in
+the three pairs, of about 770 CPU-seconds each. The two drains of a pair were not synchronized, so each had other work beside it.
+
 ## Many queries in a drain
 
 With 250 campaign queries a second on three nodes of two cores, one reference drill took 47 s in place of 16, at 18 ms of CPU for each query, and another did not end. Queries outweigh merges

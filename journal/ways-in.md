@@ -6,35 +6,44 @@ Each cell of `bench ingest` was to reach 2x ClickHouse, also over the native pro
 
 ## Result
 
-**All three cases miss half at the median, 200 tables by far. The mean of 6x is missed, and a million rows in one Native block are at the edge of 2x.**
-Both tables are from 3 CPUs of a Zen 5 machine that other work kept busy, with a shared disk.
+**All three cases miss half at the median, 200 tables by far. Four cells miss 2x, and the geometric mean of 4.73 misses 6x.**
+Both tables are from a virtual machine with 32 Zen 3 CPUs and one disk that ran nothing else. Its CPUs waited for the host for about a second at most in a run.
 
-`go run ./bench insert-cost --binary BUILD --filter '100-rows|gzip|200-tables$'`, in CPU ms for each insert, alternately:
+`taskset -c 0-7 go run ./bench insert-cost --binary BUILD --seed N --filter '100-rows|gzip|200-tables$'`, in CPU ms for each insert. The builds alternated, with seeds 101 to 103 and
+the benchmark program of 44c242ea.
 
-| Case | 76083bc | 6b17f032 | Ratio in each pair |
-| --- | --- | --- | --- |
-| `100-rows` | 3.94, 4.05, 4.36 | 2.46, 2.44, 1.92 | 0.62, 0.60, 0.44 |
-| `gzip-json` | 45.58, 48.06, 34.91 | 24.88, 22.10, 21.32 | 0.55, 0.46, 0.61 |
-| `gzip-json-dedup` | 44.70, 42.55, 37.02 | 29.53, 23.37, 23.18 | 0.66, 0.55, 0.63 |
-| `200-tables` | 10.95, 11.66, 9.97 | 10.73, 9.60, 10.13 | 0.98, 0.82, 1.02 |
+| Case | 76083bc | 44c242ea | Ratio in each pair | Median latency, ms: 76083bc; 44c242ea |
+| --- | --- | --- | --- | --- |
+| `100-rows` | 3.87, 3.56, 3.29 | 1.95, 2.16, 1.98 | **0.504, 0.61, 0.60** | 13 to 15; 9 to 10 |
+| `gzip-json` | 56.62, 40.16, 41.72 | 22.01, 21.39, 21.81 | 0.39, **0.53, 0.52** | 88 to 133; 62 to 64 |
+| `gzip-json-dedup` | 54.62, 45.60, 45.29 | 26.90, 25.72, 27.21 | 0.49, **0.56, 0.60** | 101 to 123; 68 to 72 |
+| `200-tables` | 8.16, 8.12, 8.87 | 6.23, 7.90, 7.56 | **0.76, 0.97, 0.85** | 21 to 22; 20 to 21 |
 
-`go run ./bench ingest` at 6b17f032, once. The geometric mean of the 46 cells is 5.72.
+The two ratios below half come from a slow first run of 76083bc, which was also the first run on the machine.
+
+`go run ./bench ingest --seed N` at 44c242ea, for N from 101 to 103. `--filter` split the cells over four sets of 8 CPUs, which ran at the same time. A cell has the median, and the worst run in
+parentheses. Every count and checksum equaled ClickHouse's.
 
 | Rows | Rows per insert | Native | Native protocol | RowBinary | CSV | JSONEachRow |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: |
-| `ads.events` | 100 | 8.05 | 9.98 | 15.09 | 14.17 | 16.14 |
-| `ads.events` | 1,000 | 12.26 | 11.14 | 11.67 | 13.74 | 16.34 |
-| `ads.events` | 10,000 | 6.27 | 9.00 | 8.63 | 8.34 | 8.21 |
-| `ads.events` | 100,000 | 4.26 | 3.88 | 4.31 | 4.10 | 4.83 |
-| `ads.events` | 1,000,000 | **1.90** | 2.04 | 3.00 | 3.10 | 4.37 |
-| Narrow | 10,000 | 9.31 | 6.29 | 9.34 | 9.95 | 9.88 |
-| Wide | 10,000 | 6.92 | 6.38 | 6.55 | 6.56 | 5.93 |
-| 1 kB strings | 10,000 | 3.55 | 2.19 | 3.89 | 3.37 | 3.62 |
-| 30 partitions | 10,000 | 5.00 | 5.77 |  |  |  |
-| 30 partitions | 100,000 | 4.33 | 3.81 |  |  |  |
-| 200 tables | 1,000 | **0.92** | **0.96** |  |  |  |
+| `ads.events` | 100 | 8.92 (8.87) | 7.79 (7.50) | 8.98 (8.89) | 10.29 (10.05) | 9.37 (9.09) |
+| `ads.events` | 1,000 | 11.14 (10.27) | 10.07 (8.40) | 10.13 (9.64) | 10.10 (10.05) | 10.73 (9.85) |
+| `ads.events` | 10,000 | 7.51 (7.07) | 6.51 (5.59) | 6.77 (6.37) | 7.75 (6.90) | 5.89 (5.84) |
+| `ads.events` | 100,000 | 3.75 (3.72) | 3.28 (2.42) | 3.04 (3.03) | 3.83 (3.75) | 3.46 (3.29) |
+| `ads.events` | 1,000,000 | **1.79** (**1.78**) | **1.61** (**1.33**) | 2.82 (2.59) | 3.24 (3.20) | 3.55 (3.46) |
+| Narrow | 10,000 | 6.84 (6.59) | 6.06 (5.77) | 6.13 (6.04) | 7.67 (7.57) | 6.37 (6.10) |
+| Wide | 10,000 | 4.84 (4.72) | 4.78 (4.64) | 4.98 (4.74) | 5.94 (5.54) | 5.34 (4.97) |
+| 1 kB strings | 10,000 | 2.79 (**1.95**) | 2.01 (**1.95**) | 2.58 (2.56) | 2.08 (2.02) | 2.99 (2.78) |
+| 30 partitions | 10,000 | 3.28 (3.22) | 3.88 (3.25) |  |  |  |
+| 30 partitions | 100,000 | 4.66 (4.41) | 4.42 (3.90) |  |  |  |
+| 200 tables | 1,000 | **1.48** (**1.28**) | **1.31** (**1.23**) |  |  |  |
 
-At 20a83397, Native had 1.61 with 100,000 rows, 1.79 with a million and 1.05 with 200 tables, in one run. The cheaper merges and staging of [the drain](drain-cpu.md) came in between.
+The geometric mean of the 46 medians is 4.73, and those of the runs are 4.77, 4.75 and 4.76. The 35 cells over HTTP have 5.01. Stored bytes are 0.73x to 0.80x ClickHouse's for
+`ads.events`, 0.62x to 0.64x for narrow and wide rows, and 0.90x to 0.94x for 1 kB strings.
+
+**A busy machine overstated the mean.** One run of 6b17f032 on 3 busy CPUs of a Zen 5 had 5.72, with 1.90 and 2.04 for a million rows in Native and the native protocol, but 0.92 and 0.96 for 200 tables.
+Its median ratios to 76083bc in the four cases above were 0.60, 0.55, 0.63 and 0.98. On that machine 20a83397 had 1.61 in Native with 100,000 rows, where 6b17f032 had 4.26, 1.79 with a million and 1.05 with 200 tables,
+in one run. The cheaper merges and staging of [the drain](drain-cpu.md) came in between.
 
 ## Each change
 
