@@ -88,3 +88,11 @@ Two shards on six two-core machines, with 10e06720 and `drill load --reference -
 
 It won each pair, and stays on. In a drain of 60 million rows for each shard, all six machines lost power three times, and one alone twice. Every replica then held exactly the saved rows.
 That power loss drops unsynced buffered writes and keeps direct ones, so it cannot show a missing sync after a direct write.
+
+## 999 nodes after the cheaper connections
+
+[Performance](../docs/performance.md#999-nodes) has the three verified runs. The wipe's generators started 45 s behind my schedule, so no replica was down while the lag rows were written.
+An earlier wipe on Zen 3 machines kept its schedule, and resumed in 3.2 s, but its rows were not verified.
+
+One start of a new cluster on the same machines never finished its setup. Its log names the table of the previous cluster, which had the same cluster file, so a node had probably
+heard that catalog from a process that my script had not killed yet. The empty disks then refused to serve it, as they should.

@@ -74,8 +74,20 @@ One such insert, of 32 rows, was queued and acknowledged while nodes were isolat
 The status reported exactly 32 rows and 1 row as kept outside their tables, and no read had them.
 That is the [documented limit](../docs/guarantees.md#the-cluster-keeps-the-rows-and-asks) of the queue, and a weaker promise than that of 76083bc. The checker was not changed.
 
+## The frozen code
+
+Another model then checked dcea9926. Four histories of 5.5 minutes, with the seeds 3400000 to 3400003, had no violation. 211,600 schedules from seed 3400000000 had **three, which are not fixed**:
+
+| Test | Seed | Violation |
+| --- | --- | --- |
+| `TestDeleteSchedules` | 3400151550 | One forced catalog abandons a `DELETE`, and the next reinstates it. Files that were rewritten between them skip it, so two replicas keep the deleted row. `deletion.ListUnapplied` compares one version, and theirs is higher. A fix would reissue pending deletes in the forced entry, which needs a stored field. |
+| `TestDeleteSchedules` | 3400550670 | After two forced catalogs and voids, a salvage replay is acknowledged with one partition unlogged. `inventory.GetTarget` accepted a range that lacks one insert as the survivor of a void, so salvage skipped that row. |
+| `TestGrowthSchedules` | 3401141772 | A shard stays read-only after an interrupted second `--assume-lost` and an old disk. The simulated operator probably omits a flag. |
+
+It also found the oracle's `hasTwoOldDisks` too wide: it excuses no lost row, but accepts empty disks, which its seed does not need. Step 3 of the protocol justifies it, but contradicts "No entry is lost" in the fault model.
+
 ## Not covered
 
-- Commits after 1181f0c7, and the scale of the brief: these clusters had at most three shards and 14 million rows.
+- The scale of the brief: these clusters had at most three shards and 14 million rows.
 - The new features in `manual` mode, and during the upgrade. Their tables exist only in `auto` runs.
 - `BACKUP` and `RESTORE` during a disaster, or with S3; `replace-node`; `POPULATE`; the limits that [the history check](history-check.md#promises) lists.

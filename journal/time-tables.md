@@ -62,7 +62,7 @@ So there are two limits at about the same rate. The slowest shard is saturated, 
 
 ## Rules for batches
 
-The table suggested two remedies: less work for the slowest shard, and less waiting in the others. **None of these rules was kept**, because no gain exceeded the noise. 8d983a14 has all but the last.
+The table suggested two remedies: less work for the slowest shard, and less waiting in the others. No gain exceeded the noise then. [One rule returned later](#the-idle-core-again). 8d983a14 has all but the last.
 
 | Rule | 12 shards, one beside a busy loop: time to current, s; CPU-seconds per million rows | 40 shards: million rows/s in its windows |
 | --- | --- | --- |
@@ -74,7 +74,7 @@ The table suggested two remedies: less work for the slowest shard, and less wait
 | Hold, and let one replica build at a time, for 100 ms | 71.9; 2.68 | Not run. It ignores which replica is slow. |
 
 Each 12-shard figure is one run of 45 million rows for each shard. The same machines then took 58.7 s **without any queries**, so other tenants outweighed the rules.
-A second series on them was lost: my fixed schedule started most runs before their table existed, and I returned the machines before their samples had been copied.
+A second series on them was lost: removing the previous data took longer than my fixed schedule allowed, and I returned the machines before their samples had been copied.
 
 On 40 shards the rules therefore took turns within one drain of 180 million rows for each shard, for 10 s each and in mirrored order. The third rule's windows were earlier than the others', and 2 to 10% above their neighbors, for about 5% more CPU time.
 The trend within that drain was larger than any difference, and was the real finding: [uneven batches defeated the merge planner](merge-selection.md#uneven-batches).
@@ -84,7 +84,7 @@ The trend within that drain was larger than any difference, and was the real fin
 | 96 connections for each shard | 68.9 | Inserts were queued around the slow shard, and the smaller parts made the leaders pace them. |
 | `GOGC=400` | 56.4 | 370 MB more memory |
 
-**Wrong guess: that the closed loop was the limit and the idle 30% could be had by waiting less.** Every stage that computes or sends became slower by about as much as the wait became shorter. With two cores, one of them half used by the network, little of that idle time can be used without a queue.
+While a shard was saturated, waiting less only moved the wait: every stage that computes or sends became slower by about as much.
 
 ## Eight cores: 9c674a97
 
@@ -94,3 +94,63 @@ The trend within that drain was larger than any difference, and was the real fin
 | --- | --- |
 | None | 3.5 million rows/s for each shard, with the nodes 45% idle, and 2.8 million in the freeze. The backlog was acknowledged after 52 s, and current after 54 to 72 s. The tail was one merge of 83 million rows, which takes one core for 27 s. |
 | 1,000 | **A collapse** to 0.25 million rows/s, until both generators ran out of memory. Descheduled scans counted as blocked, so up to 48 ran on 8 cores. Each waiting fragment opened a connection, and handshakes took 13% of the CPU time. |
+
+## The idle core, again
+
+[Cached aggregate states](dashboards.md) cut the scans from 0.24 to 0.05 cores. No shard was saturated after that, and the wait for a batch was a third of an insert's time. So I tried the third rule without its hold:
+a relayed backfill starts its batch after 40 ms while a core is idle. **I had wrongly concluded that the idle time could not be used.** The runs are on one set of Zen 5 machines, in this order and not alternating, and all rows were verified.
+
+| | Without: 84235ffa | With it |
+| --- | --- | --- |
+| Time to current, s | 60.0, 63.7 | 54.1, 59.1, 56.8 |
+| CPU-seconds per million rows | 1.98, 2.02 | 1.98, 2.08, 1.98 |
+| Parts that a node builds in a second | 9.8, 9.5 | 14.7, 14.6, 14.4 |
+| Live insert p99 in the drain, ms | 286, 338 | 329, 432, 375 |
+| Dashboard p99, s | 1.5, 1.6 | 1.9, 8.3, 1.7 |
+| Idle time | 30, 32% | 22, 27, 26% |
+
+It costs latency, and stays because the time to current matters most. The 8.3 s came with a saturated shard, around which inserts were queued.
+
+## After: the worst of those three runs
+
+| | |
+| --- | --- |
+| Time to current; the limit | **59.1 s**; 17 s. That is 3.5 times the limit, and 3.2 in the best run. The table before is of other machines. |
+| Writes resume: half; 90%; last | 0.4; 0.7; 1.5 s |
+| Replicas in sync | 2.7; 4.1; 6.9 s |
+| Backlog acknowledged, by generator | 58; 59; 59 s |
+| Current | 59.0; 59.0; 59.1 s. The long tail is 0.1 s. The first 3 s and the last 9 are below the plateau of 48 million rows/s, which costs about 6 s. |
+| Live insert: median; p99 | 96; 432 ms |
+| Dashboard query | 0.65; 8.3 s |
+| Backlog insert: mean; longest | 0.25; 13 s |
+| The mean storage machine: in the server | 33%. Its slots went to decoding and builds (0.40 cores, with preemptions), merges (0.34) and scans (0.08). In the table before, 27% of the server's time was its network and disk calls. |
+| In the tunnel and the kernel, outside the server | 31% |
+| Waiting for the disk | 1%. It was busy for 12% of the time. |
+| Taken by other tenants | 8%, and up to 38% |
+| Idle | 27%, and from 9 to 38% |
+| The connections wait for | The commit 23%, two copies on disk 17%, the start of a batch 15%, the build 11%, a core to decode 10%, input 10%, memory 6%, the choice of a replica 5%, a ticket 4% |
+| Why the last was last | Slower machines again. Those of shard 39 lost 13 to 28% of their time, and held 162 connections. No other shard had over 48. |
+
+## 40 shards of eight-core machines
+
+ee0d76a1, with the flags of the four shards above and 40 generators of 4 cores. The mean machine lost 10 to 18% of its time to other tenants. Neither run produced a report, so the rates are the nodes' `lodestone_inserted_rows_total`.
+
+| Run | Million rows/s in each 6 s from the restore | Idle |
+| --- | --- | --- |
+| 1,000 campaign queries a second | 16, 11, 11, 9, 10, 9, 8, 4, 4, 4, 7, and then 0 | 19% at first |
+| None, with 2,400 parts and one generator dead | 63, 63, 57, 42, 36, 37, 42, 52, 51, 46, 38. The zone was frozen from 22 to 34 s. | 45 to 66% |
+
+**The first run collapsed, although overloaded nodes now refuse queries and bound their fragments.** One sampled node was saturated by queries before the restore, with 11 scans in its 8 slots and 800 waiting.
+TLS handshakes took 18% of the servers' CPU time, and scans 30%. Inserts exceeded the clients' 3 s and were repeated, the live inserts queued without a bound, and at least 11 generators ran out of memory.
+I had run this size without first repeating the four shards after those fixes, which would have cost a tenth as much.
+
+In the second run half of the cores were idle, at under half the rate for each shard that four shards had reached. That is not traced. The timeout of 3 s may have caused repeats there too.
+
+## What stands in the way
+
+| Obstacle | Measurement | What would remove it |
+| --- | --- | --- |
+| The network's CPU time | A row costs 3.6 µs of busy time on all machines. At the measured 8.5 ns for each byte between two of them, 1.6 µs is the network, against a limit of 1.4. | Only another network. Twice the limit needs the present cost with no idle time and no slow machine. |
+| The write path | [3.2 times its limit](drain-cpu.md#roofline), and flat | |
+| 1,280 connections that each wait for their answer | An insert passes nine stages, of which none has a quarter of its time. | A second registry transaction in flight, for the commit's 23%. Not built. |
+| The slowest shard | It holds up to an eighth of the connections. | Building its parts elsewhere, which showed no gain above the noise |
