@@ -76,12 +76,12 @@ That is the [documented limit](../docs/guarantees.md#the-cluster-keeps-the-rows-
 
 ## The frozen code
 
-Another model then checked dcea9926. Four histories of 5.5 minutes, with the seeds 3400000 to 3400003, had no violation. 211,600 schedules from seed 3400000000 had **three, which are not fixed**:
+Another model then checked dcea9926. Four histories of 5.5 minutes, with the seeds 3400000 to 3400003, had no violation. 211,600 schedules from seed 3400000000 had three. **Only the second is fixed**, and no history ran after that fix:
 
 | Test | Seed | Violation |
 | --- | --- | --- |
 | `TestDeleteSchedules` | 3400151550 | One forced catalog abandons a `DELETE`, and the next reinstates it. Files that were rewritten between them skip it, so two replicas keep the deleted row. `deletion.ListUnapplied` compares one version, and theirs is higher. A fix would reissue pending deletes in the forced entry, which needs a stored field. |
-| `TestDeleteSchedules` | 3400550670 | After two forced catalogs and voids, a salvage replay is acknowledged with one partition unlogged. `inventory.GetTarget` accepted a range that lacks one insert as the survivor of a void, so salvage skipped that row. |
+| `TestDeleteSchedules` | 3400550670 | After two forced catalogs and voids, a salvage replay is acknowledged with one partition unlogged. `inventory.GetTarget` accepted a range that lacks one insert as the survivor of a void, so salvage skipped that row. A file of several inserts must now complete its part. By reading, `FindLosses` still accepts a merged file with such a gap. |
 | `TestGrowthSchedules` | 3401141772 | A shard stays read-only after an interrupted second `--assume-lost` and an old disk. The simulated operator probably omits a flag. |
 
 It also found the oracle's `hasTwoOldDisks` too wide: it excuses no lost row, but accepts empty disks, which its seed does not need. Step 3 of the protocol justifies it, but contradicts "No entry is lost" in the fault model.

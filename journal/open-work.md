@@ -6,7 +6,7 @@
 
 | Fault or doubt | Evidence |
 | --- | --- |
-| **Three schedules of the final code fail:** deleted rows stay on two replicas, and a replay may lose a partition, both after two forced catalogs; a shard stays read-only. | [Seeds 3400151550, 3400550670 and 3401141772](check-final.md#the-frozen-code) |
+| **Two schedules fail:** deleted rows stay on two replicas after two forced catalogs, and a shard stays read-only. A third showed a loss, which is fixed for extracted files. **`FindLosses` may have the same fault for merged ones.** | [Seeds 3400151550, 3400550670 and 3401141772](check-final.md#the-frozen-code) |
 | **1,000 queries a second stop the drain of 40 eight-core shards**, despite the refusal of queries under overload. The drill's live inserts also queue without a bound. | [The run](time-tables.md#40-shards-of-eight-core-machines) |
 | The queue acknowledges a token that is reused for other values, and keeps those rows as rejected. 76083bc refuses it, and the external checker fails at random on that. | [Seed 3200402](check-final.md) |
 | An omitted `Date32` is 1970-01-01, where ClickHouse often has 1900-01-01. Old parts compute it when read, so a fix needs a version for each column. | [Formats](../docs/formats.md) |

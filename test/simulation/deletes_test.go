@@ -259,6 +259,14 @@ func newDeleteSchedule(seed uint64) *world {
 	return newWorld(seed, faults)
 }
 
+// An extracted file that spanned a missing insert survived a void, so salvage skipped that insert.
+func TestRegressionDeleteSchedule(t *testing.T) {
+	const seed = 3400550670
+	if failure := newDeleteSchedule(seed).run(); failure != "" {
+		t.Errorf("violation with seed %d: %s", uint64(seed), failure)
+	}
+}
+
 // TestDeleteSchedules runs a quarter of -schedules.
 func TestDeleteSchedules(t *testing.T) {
 	runSchedules(t, newDeleteSchedule, max(*scheduleCount/4, 1), requiredDeleteOccurrences)

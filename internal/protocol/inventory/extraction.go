@@ -72,7 +72,8 @@ func (e *Extraction) GetTarget() (File, bool) {
 			sum += held.AttemptIDSum
 		}
 	}
-	mustComplete := e.isForeign || e.isInexact || target.GetRange() == e.requested.Range
+	// The range of several inserts can span one that the source lacks, and only the complete sum excludes that.
+	mustComplete := target.Min < target.Max || e.isForeign || e.isInexact || target.GetRange() == e.requested.Range
 	return target, target.Max != 0 && !e.requested.isHeld(target) && (!mustComplete || sum == e.expected.AttemptIDSum)
 }
 
