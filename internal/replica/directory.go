@@ -24,10 +24,13 @@ const (
 	shadowDirectory  = "shadow"
 
 	minDirectoryVersion = 1
-	// rollbackDirectoryVersion is the highest that the previous release opens. A directory has it until an upgrade is finalized.
+	// rollbackDirectoryVersion is the highest that 76083bc opens. A directory has it until its first finalization.
 	rollbackDirectoryVersion = 4
-	directoryVersion         = 5
+	directoryVersion         = int(clusterformat.Current) + 1
 )
+
+// getDirectoryVersion returns the highest directory version that the release of a cluster format version opens. Earlier releases refuse it.
+func getDirectoryVersion(version clusterformat.Version) int { return int(version) + 1 }
 
 // identity binds a data directory to one replica.
 type identity struct {

@@ -43,7 +43,7 @@ func TestDirectoryOfVersion1IsUpgradedDurably(t *testing.T) {
 
 func TestDirectoryOfUnknownFormatIsRefused(t *testing.T) {
 	for content, expected := range map[string]string{
-		`{"shard":["of another type"],"zone":"a","format_version":6}`:              "has format version 6",
+		`{"shard":["of another type"],"zone":"a","format_version":7}`:              "has format version 7",
 		`{"format_version":2,"cluster":"main","shard":1,"node":"s1r1","zone":"a"}`: `unknown field "zone"`,
 	} {
 		filesystem, err := openDirectoryWithIdentity(t, content)

@@ -21,11 +21,11 @@ func (h *Host) GetFormatVersion() clusterformat.Version {
 	return max(clusterformat.Version3, clusterformat.Version(h.format.version.Load()))
 }
 
-// ExcludePreviousRelease makes the previous release refuse the data directory. It precedes the finalization of an upgrade.
+// ExcludePreviousRelease makes every earlier release refuse the data directory. It precedes the finalization of an upgrade.
 func (h *Host) ExcludePreviousRelease() error {
 	h.format.mutex.Lock()
 	defer h.format.mutex.Unlock()
-	return h.storeFormatVersion()
+	return h.storeFormatVersion(clusterformat.Current)
 }
 
 // RaiseFormatVersion adopts a version that the catalog has committed, unless the node has a higher one. That takes effect
@@ -36,16 +36,19 @@ func (h *Host) RaiseFormatVersion(version clusterformat.Version) error {
 	}
 	h.format.mutex.Lock()
 	defer h.format.mutex.Unlock()
-	h.format.version.Store(uint32(max(version, h.GetFormatVersion())))
-	h.config.PeerClient.ExcludePreviousRelease()
-	h.config.PeerServer.ExcludePreviousRelease()
-	return h.storeFormatVersion()
+	version = max(version, h.GetFormatVersion())
+	// Calls with earlier releases end before this node can send a field that they would ignore.
+	h.config.PeerClient.ExcludeReleasesBefore(version)
+	h.config.PeerServer.ExcludeReleasesBefore(version)
+	h.format.version.Store(uint32(version))
+	return h.storeFormatVersion(version)
 }
 
-// storeFormatVersion updates identity.json. The caller holds h.format.mutex.
-func (h *Host) storeFormatVersion() error {
+// storeFormatVersion updates identity.json, so that the releases before that of minVersion refuse it. The caller holds h.format.mutex.
+func (h *Host) storeFormatVersion(minVersion clusterformat.Version) error {
 	updated := h.format.stored
-	updated.FormatVersion, updated.ClusterFormatVersion = directoryVersion, clusterformat.Version(h.format.version.Load())
+	updated.FormatVersion = max(updated.FormatVersion, getDirectoryVersion(minVersion))
+	updated.ClusterFormatVersion = clusterformat.Version(h.format.version.Load())
 	if updated == h.format.stored {
 		return nil
 	}

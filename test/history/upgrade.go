@@ -122,7 +122,7 @@ func (u *upgrade) injectRandomFaults(ctx context.Context) error {
 
 // requireRefusedRollback starts the previous release on a data directory of the finalized cluster.
 func (u *upgrade) requireRefusedRollback(ctx context.Context) error {
-	const expected = "has format version 5"
+	const expected = "has format version 6"
 	node := u.Nodes[len(u.Nodes)-1]
 	fault := u.runner.createFault("refused rollback")
 	fault.recordStart(node.Name)

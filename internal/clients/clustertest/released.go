@@ -1,51 +1,60 @@
 package clustertest
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"sync"
+	"syscall"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
-const (
-	// ReleasedBinaryVariable names an executable of the previous release. Without it, a test package builds one from the Git history.
-	ReleasedBinaryVariable = "LODESTONE_TEST_RELEASED_BINARY"
-	releasedCommit         = "76083bc"
-)
+// ReleaseDirectoryVariable names the directory with the executables of earlier releases, each as lodestone-COMMIT. The default
+// is bin/ of the module. A missing executable is built from the Git history.
+const ReleaseDirectoryVariable = "LODESTONE_TEST_RELEASE_DIRECTORY"
 
-var releasedBuild struct {
-	once sync.Once
-	path string
-	err  error
-}
-
-// GetReleasedBinary returns the path of the executable of the previous release, and builds it on first use.
+// GetReleasedBinary returns the path of the executable of v0.3, which has cluster format version 3.
 func GetReleasedBinary(t testing.TB) string {
 	t.Helper()
-	if path := os.Getenv(ReleasedBinaryVariable); path != "" {
-		return path
-	}
-	moduleDirectory := GetModuleDirectory(t)
-	releasedBuild.once.Do(func() { releasedBuild.path, releasedBuild.err = buildRelease(moduleDirectory) })
-	require.NoError(t, releasedBuild.err)
-	return releasedBuild.path
+	return getRelease(t, "76083bc")
 }
 
-func buildRelease(moduleDirectory string) (path string, err error) {
-	sourceDirectory, archivePath := filepath.Join(buildDirectory, releasedCommit), filepath.Join(buildDirectory, releasedCommit+".tar")
-	path = filepath.Join(buildDirectory, "lodestone-"+releasedCommit)
+// GetVersion4Binary returns the path of the executable of v0.4, which has cluster format version 4.
+func GetVersion4Binary(t testing.TB) string {
+	t.Helper()
+	return getRelease(t, "81409328")
+}
+
+func getRelease(t testing.TB, commit string) string {
+	t.Helper()
+	moduleDirectory := GetModuleDirectory(t)
+	path := filepath.Join(cmp.Or(os.Getenv(ReleaseDirectoryVariable), filepath.Join(moduleDirectory, "bin")), "lodestone-"+commit)
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o750))
+	// Test packages run as concurrent processes. The lock lets one of them build, and the others wait for it.
+	lock, err := os.Create(path + ".lock")
+	require.NoError(t, err)
+	defer lock.Close()
+	require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+	if _, err := os.Stat(path); err != nil {
+		require.NoError(t, buildRelease(moduleDirectory, commit, t.TempDir(), path+".new"))
+		require.NoError(t, os.Rename(path+".new", path))
+	}
+	return path
+}
+
+func buildRelease(moduleDirectory, commit, scratchDirectory, outputPath string) error {
+	archivePath := filepath.Join(scratchDirectory, "source.tar")
 	for _, arguments := range [][]string{
-		{"git", "-C", moduleDirectory, "archive", "--prefix", releasedCommit + "/", "--output", archivePath, releasedCommit},
-		{"tar", "-C", buildDirectory, "-xf", archivePath},
-		{"go", "-C", sourceDirectory, "build", "-buildvcs=false", "-ldflags=-w", "-o", path, "./cmd/lodestone"},
+		{"git", "-C", moduleDirectory, "archive", "--output", archivePath, commit},
+		{"tar", "-C", scratchDirectory, "-xf", archivePath},
+		{"go", "-C", scratchDirectory, "build", "-buildvcs=false", "-ldflags=-w", "-o", outputPath, "./cmd/lodestone"},
 	} {
 		if output, err := exec.Command(arguments[0], arguments[1:]...).CombinedOutput(); err != nil {
-			return "", fmt.Errorf("build release %s, which needs a clone with its history or $%s: %q: %w\n%s", releasedCommit, ReleasedBinaryVariable, arguments, err, output)
+			return fmt.Errorf("build release %s, which needs a clone with its history or $%s: %q: %w\n%s", commit, ReleaseDirectoryVariable, arguments, err, output)
 		}
 	}
-	return path, nil
+	return nil
 }

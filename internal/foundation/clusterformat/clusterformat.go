@@ -9,11 +9,7 @@
 // and never from the version of its reader.
 package clusterformat
 
-import (
-	"errors"
-
-	"lodestone.example/lodestone.git/internal/foundation/errcode"
-)
+import "lodestone.example/lodestone.git/internal/foundation/errcode"
 
 // Version is a cluster format version. The numbers are stored.
 type Version uint32
@@ -21,10 +17,12 @@ type Version uint32
 const (
 	// Version3 is the format of release 76083bc, and the version of a cluster that has never been finalized.
 	Version3 Version = 3
-	// Version4 adds the fields that docs/upgrades.md lists.
+	// Version4 is the format of release 81409328.
 	Version4 Version = 4
+	// Version5 adds the fields that docs/upgrades.md lists.
+	Version5 Version = 5
 	// Current is the highest version that this build writes. New clusters start with it.
-	Current = Version4
+	Current = Version5
 )
 
 // Source returns the version of a node. It must not block. A nil Source returns Current.
@@ -38,13 +36,17 @@ func (s Source) Get() Version {
 	return s()
 }
 
-// ErrNotFinalized is the cause of every error of Require.
-var ErrNotFinalized = errors.New("upgrade every node, and run `lodestone upgrade finalize`")
+// NotFinalizedError is the cause of every error of Require.
+type NotFinalizedError struct{ RequiredVersion Version }
+
+func (NotFinalizedError) Error() string {
+	return "upgrade every node, and run `lodestone upgrade finalize`"
+}
 
 // Require returns an error that names feature and the command to run, unless v is at least required.
 func (v Version) Require(required Version, feature string) error {
 	if v >= required {
 		return nil
 	}
-	return errcode.New(errcode.NotImplemented, "%s needs cluster format version %d, and this cluster has version %d: %w", feature, required, v, ErrNotFinalized)
+	return errcode.New(errcode.NotImplemented, "%s needs cluster format version %d, and this cluster has version %d: %w", feature, required, v, NotFinalizedError{required})
 }

@@ -41,11 +41,12 @@ func (e *Engine) retryWithNewerCatalog(ctx context.Context, attempt func() (isRe
 // confirmFormatError returns err, unless it asks for a finalization that the confirmed catalog has or can have. The error is then
 // retryable: a node with an empty disk, or one that was down during the finalization, has the previous version until it receives the catalog.
 func (e *Engine) confirmFormatError(ctx context.Context, err error) error {
-	if !errors.Is(err, clusterformat.ErrNotFinalized) {
+	cause, isNotFinalized := errors.AsType[clusterformat.NotFinalizedError](err)
+	if !isNotFinalized {
 		return err
 	}
 	state, confirmError := e.config.Catalog.ConfirmAfterError(ctx, err)
-	if confirmError == nil && state.FormatVersion >= clusterformat.Current {
+	if confirmError == nil && state.FormatVersion >= cause.RequiredVersion {
 		return errcode.New(errcode.TableIsReadOnly, "node %s had not yet received cluster format version %d; repeat the statement", e.node.Name, state.FormatVersion)
 	}
 	return cmp.Or(confirmError, err)

@@ -87,7 +87,7 @@ func (c *Client) registerCall(ctx context.Context, nodeName string) (pendingCall
 func (c *Client) registerOrConnect(node *nodeState) (pendingCall, *sessionChange) {
 	node.sessionMutex.Lock()
 	defer node.sessionMutex.Unlock()
-	if node.session != nil {
+	if node.session != nil && node.session.multiplexer.connection.version >= c.getMinVersion() {
 		if call, isRegistered := node.session.registerCall(); isRegistered {
 			return call, nil
 		}

@@ -6,25 +6,31 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
 
 // The range of protocol versions that this build speaks. docs/upgrades.md says when each bound can rise.
 const (
-	minProtocolVersion     = 6 // That of the previous release.
-	sessionProtocolVersion = 7
-	maxProtocolVersion     = 7
+	minProtocolVersion     = 6 // That of 76083bc.
+	sessionProtocolVersion = 7 // That of 81409328.
+	maxProtocolVersion     = 8
 )
 
 // versionFloor holds the lowest protocol version that a Client or Server accepts.
-type versionFloor struct{ excludesPreviousRelease atomic.Bool }
+type versionFloor struct{ formatVersion atomic.Uint32 }
 
-// ExcludePreviousRelease refuses all further calls with the previous release, which would ignore their new fields.
-func (f *versionFloor) ExcludePreviousRelease() { f.excludesPreviousRelease.Store(true) }
+// ExcludeReleasesBefore refuses all further calls with the releases that lack version, because they would ignore its fields.
+func (f *versionFloor) ExcludeReleasesBefore(version clusterformat.Version) {
+	f.formatVersion.Store(uint32(version))
+}
 
 func (f *versionFloor) getMinVersion() int {
-	if f.excludesPreviousRelease.Load() {
+	switch version := clusterformat.Version(f.formatVersion.Load()); {
+	case version >= clusterformat.Version5:
 		return maxProtocolVersion
+	case version == clusterformat.Version4:
+		return sessionProtocolVersion
 	}
 	return minProtocolVersion
 }

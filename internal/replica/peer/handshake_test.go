@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
@@ -80,11 +81,40 @@ func TestPreviousReleaseCallsOnStreamsUntilItIsExcluded(t *testing.T) {
 	if response, err := callList(); err != nil || len(response) != 1 {
 		t.Fatalf("response %q, error %v; expected the request", response, err)
 	}
-	server.ExcludePreviousRelease()
+	server.ExcludeReleasesBefore(clusterformat.Version4)
 	if _, err := callList(); !errors.Is(err, ErrTransport) {
 		t.Errorf("call on an open connection: error %v, expected a transport failure", err)
 	}
 	if _, err := connectPreviousRelease(); !errors.Is(err, ErrRefused) {
 		t.Errorf("new connection: error %v, expected ErrRefused", err)
+	}
+}
+
+func TestSessionOfVersion4EndsAtFinalization(t *testing.T) {
+	server := newTestServer()
+	defer server.Close()
+	connectVersion4 := func() (*connection, error) {
+		clientEnd, serverEnd := newPipeTransports()
+		server.serveTransport(serverEnd, "test")
+		message, connected := newHello(testTopology, "s1r2", "s1r1", sessionProtocolVersion), newConnection(clientEnd)
+		message.Version, message.IsSession = sessionProtocolVersion, true
+		return connected, exchangeHello(connected, message)
+	}
+	server.ExcludeReleasesBefore(clusterformat.Version4)
+	connected, err := connectVersion4()
+	require.NoError(t, err)
+	multiplexer := newMultiplexer(connected)
+	exchangePing := func() error {
+		multiplexer.sendFrame(framePing, 0, nil, true)
+		_, _, _, err := multiplexer.receiveMessage()
+		return err
+	}
+	require.NoError(t, exchangePing())
+	server.ExcludeReleasesBefore(clusterformat.Version5)
+	if exchangePing() == nil {
+		t.Error("the open session has answered, expected its end")
+	}
+	if _, err := connectVersion4(); !errors.Is(err, ErrRefused) {
+		t.Errorf("new session: error %v, expected ErrRefused", err)
 	}
 }

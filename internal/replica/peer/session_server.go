@@ -35,6 +35,8 @@ func (s *serverSession) serveMessage(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
+	case s.multiplexer.connection.version < s.server.getMinVersion():
+		return fmt.Errorf("protocol version %d is excluded", s.multiplexer.connection.version)
 	case kind == frameCall:
 		return s.startCall(ctx, callID, body)
 	case kind == frameEnd:
