@@ -96,6 +96,13 @@ groups:
         annotations:
           summary: "A merge of {{ $labels.table }} keeps failing on {{ $labels.instance }}"
           runbook: A merge keeps failing
+      - alert: LodestoneWorkFailing
+        expr: max_over_time(lodestone_replica_work_failing[5m]) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Background work on {{ $labels.table }} keeps failing on {{ $labels.instance }}"
+          runbook: First look
       - alert: LodestoneMergesBehind
         expr: lodestone_replica_max_parts_in_partition > 1000
         for: 30m

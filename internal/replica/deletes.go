@@ -30,6 +30,14 @@ const (
 	maxLinkedFiles = 256
 )
 
+// passWork also stands for the reads that fail for a delete, because a pass applies every delete that a read does.
+var passWork = Work{Effect: "a delete or an expiry cannot advance", Action: DeleteAction}
+
+var conditionErasureWork = Work{Effect: "the conditions of finished deletes cannot be erased", Action: DeleteAction}
+
+// DeleteAction is the Work.Action of the steps of deletes and expiries.
+const DeleteAction = `See "A delete or an expiry cannot advance" in docs/runbook.md.`
+
 // deleteWorker is the state of runDeletes.
 type deleteWorker struct {
 	wakeup    chan struct{}
@@ -72,8 +80,11 @@ func (g *group) runDeletes(ctx context.Context) {
 				passedVersion = version
 			}
 			w.lastFailure.Store(new(failure{}.record(err)))
+			g.workFailures.record(passWork, err)
 		}
-		g.files.LogFailure("erase the conditions of finished deletes", g.eraseConditions(ctx))
+		eraseError := g.eraseConditions(ctx)
+		g.files.LogFailure("erase the conditions of finished deletes", eraseError)
+		g.workFailures.record(conditionErasureWork, eraseError)
 		if result != nil {
 			result <- err
 		}

@@ -66,6 +66,7 @@ type group struct {
 	changed           chan struct{}
 	table             *schema.Table // Nil before the first schema is logged.
 	layout            TableLayout
+	definitionError   error                       // Why table is nil although a schema is logged.
 	definition        []byte                      // From which table was decoded.
 	waitForSchemaSync func(context.Context) error // Returns once definition survives a crash.
 	replies           map[uint64]chan replication.Reply
@@ -86,6 +87,7 @@ type group struct {
 	damagedPaths    sync.Map           // Has the paths of the detached files whose content is known to be damaged.
 	digestReads     singleflight.Group // Of the restore commands.
 	registryChecker registryChecker    // It has its own mutex.
+	workFailures    workFailures       // It has its own mutex.
 	expiryChecker   expiryChecker      // Owned by runRetention.
 }
 
@@ -284,7 +286,7 @@ func (g *group) loadTable(state *manifest.Manifest) {
 	if bytes.Equal(data, g.definition) {
 		return
 	}
-	g.definition, g.table, g.layout, g.lastSnapshot = data, nil, nil, snapshotHints{}
+	g.definition, g.table, g.layout, g.definitionError, g.lastSnapshot = data, nil, nil, nil, snapshotHints{}
 	g.waitForSchemaSync = g.enqueueAppliedSync()
 	if data == nil {
 		return
@@ -296,6 +298,7 @@ func (g *group) loadTable(state *manifest.Manifest) {
 	}
 	if err != nil {
 		g.logger.Error("the logged schema is not usable", "version", state.Version, "error", err)
+		g.definitionError = err
 		return
 	}
 	if g.table = table; table.Deletes.GetLastVersion() != 0 {

@@ -9,6 +9,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 )
 
@@ -17,6 +18,8 @@ const (
 	// deleteAttemptTimeout ends a wait, so that its error names the slow nodes. Their work continues.
 	deleteAttemptTimeout = 30 * time.Second
 )
+
+var finishWork = replica.Work{Effect: "a delete or an expiry cannot finish", Action: replica.DeleteAction}
 
 // deleteFailure says why this node's last attempt to finish the deletes of a table has failed.
 type deleteFailure struct {
@@ -34,6 +37,7 @@ func (e *Engine) RunDeletes(ctx context.Context) {
 		for _, table := range e.config.Catalog.ListTables() {
 			if table.Deletes.Pending == nil {
 				e.deleteFailures.Delete(table.UUID)
+				e.config.Host.ReportWork(table.UUID, finishWork, nil)
 			} else if _, isRunning := running.LoadOrStore(table.UUID, nil); !isRunning {
 				attempts.Go(func() {
 					defer running.Delete(table.UUID)
@@ -52,7 +56,13 @@ func (e *Engine) attemptFinish(ctx context.Context, table *schema.Table) error {
 	defer cancel()
 	first := e.config.Topology.GetReplicas(1)[0]
 	if first.Name == e.node.Name {
-		return e.finishDeletes(ctx, table)
+		err := e.finishDeletes(ctx, table)
+		if ctx.Err() == nil {
+			e.config.Host.ReportWork(table.UUID, finishWork, err)
+		} else { // The timeout only ends the wait for a long rewrite.
+			e.config.Host.ReportWork(table.UUID, finishWork, nil)
+		}
+		return err
 	}
 	cause, err := deleteFailureMethod.Call(ctx, e.config.PeerClient, first.Name, &table.UUID)
 	switch {

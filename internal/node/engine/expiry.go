@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
@@ -20,7 +21,12 @@ import (
 const (
 	expiryCheckInterval = 5 * time.Second
 	expiryPauseFactor   = 100
+	// A search is repeated within maximumExpiryPause, and within maximumExpiryRetryDelay after a failure.
+	maximumExpiryPause      = time.Hour
+	maximumExpiryRetryDelay = 30 * time.Second
 )
+
+var expiryWork = replica.Work{Effect: "an expiry cannot start", Action: replica.DeleteAction}
 
 // findExpiryMethod answers with the result of replica.Host.FindExpiry.
 var findExpiryMethod = peer.NewMethod[maintenanceRequest, int64]("engine.findExpiry")
@@ -97,15 +103,24 @@ func (e *Engine) RunExpiries(ctx context.Context) {
 		maps.DeleteFunc(nextChecks, func(_ string, next time.Time) bool { return time.Now().After(next) })
 		for _, table := range state.ListTables() {
 			uuid := table.Definition.UUID
-			if _, isPaused := nextChecks[uuid]; isPaused || !table.IsExpiryDue(time.Now().Unix()) || !e.config.Host.IsLeader(uuid) {
+			if !table.IsExpiryDue(time.Now().Unix()) || !e.config.Host.IsLeader(uuid) {
+				e.config.Host.ReportWork(uuid, expiryWork, nil)
+				continue
+			}
+			if _, isPaused := nextChecks[uuid]; isPaused {
 				continue
 			}
 			start := time.Now()
 			nowSeconds, err := e.config.Host.FindExpiry(ctx, uuid, table.Definition.Version, "")
-			nextChecks[uuid] = time.Now().Add(min(expiryPauseFactor*time.Since(start), time.Hour))
+			pause := min(expiryPauseFactor*time.Since(start), maximumExpiryPause)
 			if err == nil && nowSeconds != 0 {
 				err = e.beginExpiry(ctx, table.Definition, nowSeconds)
 			}
+			if err != nil {
+				pause = min(pause, maximumExpiryRetryDelay)
+			}
+			nextChecks[uuid] = time.Now().Add(pause)
+			e.config.Host.ReportWork(uuid, expiryWork, err)
 			if err != nil && ctx.Err() == nil && !errcode.IsRetryable(err) && !errcode.Is(err, errcode.Unfinished) {
 				e.config.Logger.Warn("the TTL cannot remove expired rows", "table", ddl.GetName(table.Definition).String(), "error", err)
 			}

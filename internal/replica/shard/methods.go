@@ -67,6 +67,8 @@ type GroupStatus struct {
 	PartReadError  string `json:"part_read_error"` // A read of a part of any table hangs, or has failed recently.
 	// PartLimitError is the refusal of a leader for a partition or a table that has too many parts.
 	PartLimitError string `json:"part_limit_error"`
+	// WorkFailures has the other background work that fails. Nodes of format 4 omit and ignore it.
+	WorkFailures []WorkFailure `json:"work_failures,omitempty"`
 	// Only a leader sets these. MisplacedOffsets describes some of stream.Shard.ListMisplaced.
 	HasStreams       bool                `json:"has_streams,omitempty"`
 	StreamPause      manifest.PauseCause `json:"stream_pause,omitempty"`
@@ -98,6 +100,13 @@ type GroupStatus struct {
 	UnresolvedSalvageCount int `json:"unresolved_salvage_count"`
 	// Delay is how long the replica has not been in sync.
 	Delay time.Duration `json:"delay_ns"`
+}
+
+// WorkFailure describes background work of a replica that keeps failing, or that has skipped rows.
+type WorkFailure struct {
+	Description string `json:"description"`
+	Action      string `json:"action"`
+	IsNotice    bool   `json:"is_notice,omitempty"` // It does not lower the health.
 }
 
 // IsRecovering reports whether the replica is in the state replication.Recovering.

@@ -273,6 +273,7 @@ func (e *evaluator) evaluateTable(table tableIdentity) {
 		status.PartCount += largest.PartCount
 		status.SizeBytes += largest.SizeBytes
 		location := Problem{Table: table.name, Shards: []int{shardNumber}}
+		e.evaluateWork(location, replicas)
 		if !e.hasQuorum || !slices.ContainsFunc(replicas, func(r shard.GroupStatus) bool { return r.IsLeader && !r.IsReadOnly }) {
 			e.evaluateReadOnlyGroup(location, replicas)
 			for _, replica := range replicas {

@@ -68,6 +68,9 @@ func TestEvaluateCluster(t *testing.T) {
 		"long lag": {func(o *observation) {
 			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsInSync, s.Delay = s.IsLeader, time.Minute })
 		}, Degraded, "s2r2 catching up: 0 parts (0 MiB) to fetch, out of sync for 60 s"},
+		"failing work": {func(o *observation) {
+			o.reports["s2r3"].Groups[0].WorkFailures = []shard.WorkFailure{{Description: "a delete cannot advance", Action: "Wait."}}
+		}, Degraded, "s2r3 a delete cannot advance"},
 		"node down":             {func(o *observation) { o.reports["s2r3"] = &nodeReport{Error: "refused"} }, Degraded, "shard 2, s2r3 unreachable: refused"},
 		"replica absent":        {func(o *observation) { o.reports["s2r3"].Groups = nil }, Degraded, "s2r3 has not started"},
 		"disk full":             {func(o *observation) { o.reports["s1r1"].DiskFreeBytes = 100 << 20 }, Degraded, "100 MiB are free"},

@@ -48,6 +48,7 @@ var (
 		newGroupGauge("missing_parts", "Expected parts that the replica lacks.", func(s shard.GroupStatus) float64 { return float64(s.MissingPartCount) }),
 		newGroupGauge("pending_merges", "Logged merges that the replica has not finished.", func(s shard.GroupStatus) float64 { return float64(s.PendingMergeCount) }),
 		newGroupGauge("merge_failing", "1 if a pending merge has failed repeatedly.", func(s shard.GroupStatus) float64 { return convertFlag(s.MergeError != "") }),
+		newGroupGauge("work_failing", "1 if other background work, such as a delete or an expiry, keeps failing.", func(s shard.GroupStatus) float64 { return convertFlag(hasFailingWork(s)) }),
 		newGroupGauge("queued_rows", "Rows that wait in this shard for another.", func(s shard.GroupStatus) float64 { return float64(getQueuedTotal(s).RowCount) }),
 		newGroupGauge("queued_parts", "Parts of those rows.", func(s shard.GroupStatus) float64 { return float64(getQueuedTotal(s).PartCount) }),
 		newGroupGauge("queued_bytes", "Size of those parts.", func(s shard.GroupStatus) float64 { return float64(getQueuedTotal(s).SizeBytes) }),
