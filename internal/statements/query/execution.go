@@ -48,6 +48,8 @@ type execution struct {
 	// largeJoinSides lists the RightName of each join whose right side has exceeded the memory.
 	largeJoinSides []string
 	queue          *queueState // Nil on a relay.
+	// settledTables has the UUIDs of the tables whose queue reports were complete in this execution.
+	settledTables sync.Map
 	// leaseContext is the lifetime of the statement's leases.
 	leaseContext  context.Context
 	releaseLeases context.CancelFunc

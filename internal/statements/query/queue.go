@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -49,10 +50,11 @@ func (*queuedInsertsError) Error() string {
 	return "the result would lack acknowledged inserts that were in the insert queue; retry the query"
 }
 
-// queueState lasts for all executions of a statement.
+// queueState has the waits between the executions of a statement, and does not change during one. What an execution concludes from its
+// snapshots holds only together with its stale mark, so both end with it.
 type queueState struct {
-	// settledTables has the UUIDs of the tables whose later snapshots have every insert that was queued before the statement.
-	settledTables sync.Map
+	// awaitedTables has the UUIDs of the tables whose later snapshots have every insert that was queued before the statement.
+	awaitedTables []string
 	isStale       bool // A wait has ended without that.
 }
 
@@ -78,7 +80,7 @@ func (d *distribution) newQueueCheck() *queueCheck {
 	if source.Table == nil || source.Scope == plan.ThisNode || d.fragment.Exchange != nil || d.queue == nil || d.session.Settings.ReadRejectedInserts {
 		return nil
 	}
-	if _, isSettled := d.queue.settledTables.Load(source.Table.UUID); isSettled {
+	if _, isSettled := d.settledTables.Load(source.Table.UUID); isSettled || slices.Contains(d.queue.awaitedTables, source.Table.UUID) {
 		return nil
 	}
 	return &queueCheck{}
@@ -104,7 +106,9 @@ func (d *distribution) checkQueue() error {
 	defer c.mutex.Unlock()
 	switch {
 	case c.report.IsComplete():
-		d.queue.settledTables.Store(d.fragment.Source.Table.UUID, true)
+		if !c.hasStale { // A stale snapshot can lack a queued insert, and marks the result only if its attempt succeeds.
+			d.settledTables.Store(d.fragment.Source.Table.UUID, true)
+		}
 		return nil
 	case c.hasStale || d.isMarkedStale(): // A shard that is stale or skipped takes no delivery either.
 		return d.markStale()
@@ -127,8 +131,7 @@ func (e *Executor) waitForQueue(ctx context.Context, s *session, state *queueSta
 	isStale, err := e.retryQueueWait(ctx, s, queued.tableUUID, func(ctx context.Context) error {
 		return e.config.Queue.WaitForDeliveries(ctx, queued.tableUUID, queued.barriers, 0)
 	})
-	state.settledTables.Store(queued.tableUUID, true)
-	state.isStale = state.isStale || isStale
+	*state = queueState{awaitedTables: append(slices.Clip(state.awaitedTables), queued.tableUUID), isStale: state.isStale || isStale}
 	return err
 }
 

@@ -6,9 +6,13 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 // fakeQueue reports each shard at position 10. The last of 8 shards adds lastReport.
@@ -74,6 +78,47 @@ func TestQueueReportsReachTheStatement(t *testing.T) {
 					t.Errorf("%s, up to %d direct shards, %s: result %q after %d waits, stale %v", test.name, maximumDirectShards, query, actual, waitCount, statistics.Stale)
 				}
 			}
+		}
+	}
+}
+
+// The first execution cannot see the queue of shard 8, and is preempted. The second can.
+func TestRestartChecksQueueAgain(t *testing.T) {
+	for name, test := range map[string]struct {
+		settings  string
+		intercept func(context.Context, part.ReadOptions, *part.Snapshot) error
+	}{
+		"stale shard": {"", refuseFreshReads},
+		"skipped shard": {" SETTINGS skip_unavailable_shards = 1", func(context.Context, part.ReadOptions, *part.Snapshot) error {
+			return errcode.New(errcode.AllReplicasAreStale, "the replica is starting")
+		}},
+	} {
+		c, script := startCluster(t, 8), &queueScript{}
+		c.createTable("CREATE TABLE items ENGINE = MergeTree PARTITION BY value % 2 ORDER BY (value) AS SELECT number AS value FROM numbers(100)")
+		c.tables["items"].Deduplication.DigestKeyID = 1
+		for _, node := range c.nodes {
+			if node.executor.config.Queue = (fakeQueue{shard: node.executor.node.Shard, queueScript: script}); node.executor.node.Shard == 8 {
+				node.setIntercept(test.intercept)
+			}
+		}
+		request, err := newRequest("SELECT sum(value) FROM items" + test.settings)
+		require.NoError(t, err)
+		statistics, err := c.nodes["s1r1"].executor.execute(t.Context(), request, func(ctx context.Context, x *execution, statement *plan.Statement) error {
+			if _, err := x.Collect(ctx, statement.Pipeline); err != nil || x.session.MemoryRestartCount > 0 {
+				return err
+			}
+			if x.attempts.Wait(); !x.isMarkedStale() {
+				t.Errorf("%s: the first execution is not stale", name)
+			}
+			script.lastReport = insertqueue.Report{Barriers: map[int]manifest.Position{8: {Epoch: 1, Index: 10}}}
+			for _, node := range c.nodes {
+				node.setIntercept(nil)
+			}
+			return operator.ErrPreempted
+		})
+		require.NoError(t, err)
+		if waitCount := script.waitCount.Load(); waitCount != 1 || statistics.Stale {
+			t.Errorf("%s: %d waits for the queue, stale %t; expected 1 and an unmarked result", name, waitCount, statistics.Stale)
 		}
 	}
 }

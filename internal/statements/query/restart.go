@@ -25,7 +25,7 @@ const (
 
 // runWithRestarts calls run with a new execution until it succeeds or cannot be repeated. It returns the last execution.
 func (e *Executor) runWithRestarts(ctx context.Context, request Request, run func(context.Context, *execution) error) (*execution, error) {
-	s, queue := newSession(request), &queueState{}
+	s, queue := newSession(request), queueState{}
 	for delayCount, exchangeRestartCount := 0, 0; ; {
 		startTime := time.Now()
 		x, err := e.runExecution(ctx, s, queue, request.Progress, run)
@@ -33,7 +33,7 @@ func (e *Executor) runWithRestarts(ctx context.Context, request Request, run fun
 		case isQueued && !x.canRestart():
 			return x, errcode.New(errcode.AllReplicasAreStale, "%w", queued)
 		case isQueued:
-			if err := e.waitForQueue(ctx, &s, queue, queued); err != nil {
+			if err := e.waitForQueue(ctx, &s, &queue, queued); err != nil {
 				return x, err
 			}
 		case err == nil || ctx.Err() != nil || errcode.IsPermanent(err) || !x.canRestart():
@@ -55,11 +55,11 @@ func (e *Executor) runWithRestarts(ctx context.Context, request Request, run fun
 	}
 }
 
-func (e *Executor) runExecution(ctx context.Context, s session, queue *queueState, progress *Progress, run func(context.Context, *execution) error) (*execution, error) {
+func (e *Executor) runExecution(ctx context.Context, s session, queue queueState, progress *Progress, run func(context.Context, *execution) error) (*execution, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	x := e.newExecution(ctx, s, cancel)
-	if x.queue, x.isStale = queue, queue.isStale; progress != nil {
+	if x.queue, x.isStale = &queue, queue.isStale; progress != nil {
 		progress.execution.Store(x)
 	}
 	err := x.environment.Memory.WaitForAdmission(ctx, e.timing.admissionTimeout)
