@@ -132,7 +132,7 @@ func (r *restorer) describeForcedGeneration(o consensus.Observation, proposal *c
 	holders := strings.Join(append(o.ListAbsentVoters(), "a lost or replaced disk"), " or ")
 	const consequence = "A table or a column that it created remains only in files, which `lodestone status` then names, and dropped rows can return"
 	if head.Index > 0 {
-		r.addLoss("any statement that only %s has, after this one: %s. %s", holders, summarizeLastStatement(o.History), consequence)
+		r.addLoss("any statement that only %s has, after this one: %s. %s", holders, r.summarizeLastStatement(o.History), consequence)
 	} else {
 		r.addLoss("any statement that only %s has. The nodes start from %s. %s", holders, summarizeEntry(proposal), consequence)
 	}
@@ -147,14 +147,23 @@ func (r *restorer) describeForcedGeneration(o consensus.Observation, proposal *c
 }
 
 // summarizeLastStatement skips the entries that no client has sent, whose summaries are in parentheses.
-func summarizeLastStatement(history consensus.History) (summary string) {
+func (c *Catalog) summarizeLastStatement(history consensus.History) (summary string) {
 	for _, entry := range slices.Backward(history) {
-		summary = summarizeEntry(entry)
+		summary = c.readSummary(c.current.Load(), entry.Head)
 		if !strings.HasPrefix(summary, "(") {
 			break
 		}
 	}
 	return summary
+}
+
+// readSummary is summarizeEntry for the entry of local at head.
+func (c *Catalog) readSummary(local *localCopy, head consensus.Head) string {
+	entry, err := c.files.readEntry(local, head)
+	if err != nil {
+		return err.Error()
+	}
+	return summarizeEntry(entry)
 }
 
 func summarizeEntry(entry *consensus.Entry) string {
@@ -225,7 +234,7 @@ func (c *Catalog) handleAdopt(ctx context.Context, request *adoptRequest) (*adop
 	if err != nil {
 		return nil, err
 	}
-	response := &adoptResponse{Head: adopted.history.GetHead(), AbandonedDDL: local.listDDLMissingFrom(adopted)}
+	response := &adoptResponse{Head: adopted.history.GetHead(), AbandonedDDL: c.listMissingDDL(local, adopted)}
 	if !request.IsNamed && local.hasGenerationMissingFrom(adopted) && adopted.hasGenerationMissingFrom(local) { // Only a clock orders the two.
 		return nil, fmt.Errorf("%s and %s continue two runs of --abandon-ddl that did not know of each other: run `lodestone restore --abandon-ddl --keep-catalog %[1]s` "+
 			"or `lodestone restore --abandon-ddl --keep-catalog %[2]s`, first with --dry-run", request.Source, c.node.Name)
@@ -273,11 +282,12 @@ func (l *localCopy) hasGenerationMissingFrom(other *localCopy) bool {
 	})
 }
 
-func (l *localCopy) listDDLMissingFrom(other *localCopy) (summaries []string) {
-	for _, entry := range l.history {
+// listMissingDDL describes what local, this node's copy, has and other lacks.
+func (c *Catalog) listMissingDDL(local, other *localCopy) (summaries []string) {
+	for _, entry := range local.history {
 		if !other.history.Contains(entry.Head) {
-			summaries = append(summaries, summarizeEntry(entry))
+			summaries = append(summaries, c.readSummary(local, entry.Head))
 		}
 	}
-	return append(summaries, l.legacy.ListDDLMissingFrom(other.state)...)
+	return append(summaries, local.legacy.ListDDLMissingFrom(other.state)...)
 }

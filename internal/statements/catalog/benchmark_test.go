@@ -20,8 +20,8 @@ func BenchmarkStatement(b *testing.B) {
 			for b.Loop() {
 				c.mustExecute("s1r1", "ALTER TABLE ads.events0 DROP PARTITION 20270301")
 			}
-			history := c.catalogs["s1r1"].current.Load().history
-			b.ReportMetric(float64(len(history[len(history)-1].Data)), "entry-bytes")
+			entries := c.catalogs["s1r1"].current.Load().lastEntries
+			b.ReportMetric(float64(len(entries[len(entries)-1])), "entry-bytes")
 		})
 	}
 }

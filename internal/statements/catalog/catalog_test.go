@@ -86,8 +86,8 @@ func TestOperationsAreStoredWithoutDefinitions(t *testing.T) {
 			}
 		})
 	}
-	history := c.catalogs["s1r1"].current.Load().history
-	if sizeBytes := len(history[len(history)-1].Data); sizeBytes > 4096 {
+	entries := c.catalogs["s1r1"].current.Load().lastEntries
+	if sizeBytes := len(entries[len(entries)-1]); sizeBytes > 4096 {
 		t.Errorf("the entry has %d bytes", sizeBytes)
 	}
 }
@@ -175,8 +175,8 @@ func TestCorruptFilesAreFetchedAgain(t *testing.T) {
 		restarted := c.startNode("s1r2")
 		waitUntil(t, "the node has caught up", restarted.IsReady)
 		persisted, err := (&files{fs: c.disks["s1r2"], directory: "/"}).readLog()
-		if expected := c.catalogs["s1r1"].current.Load().history.GetHead(); err != nil || persisted.GetHead() != expected {
-			t.Errorf("after the corruption of %s: persisted head %s, expected %s; error %v", name, persisted.GetHead(), expected, err)
+		if expected := c.catalogs["s1r1"].current.Load().history.GetHead(); err != nil || persisted.history.GetHead() != expected {
+			t.Errorf("after the corruption of %s: persisted head %s, expected %s; error %v", name, persisted.history.GetHead(), expected, err)
 		}
 	}
 }

@@ -46,10 +46,10 @@ func (c *Catalog) handleFetch(_ context.Context, request *fetchRequest) (*fetchR
 	if request.WithLegacy && local.legacy.Change != nil {
 		response.Legacy = local.legacy.Change.Encode()
 	}
-	sizeBytes := 0
-	for index := request.Position.Head.Index; index < uint64(len(local.history)) && sizeBytes < maximumFetchBytes; index++ {
-		response.Entries = append(response.Entries, local.history[index].Data)
-		sizeBytes += len(local.history[index].Data)
+	var err error
+	if response.Entries, err = c.files.readEntries(local, int(min(request.Position.Head.Index, uint64(len(local.history)))), maximumFetchBytes); err != nil {
+		c.config.Logger.Error("cannot send the catalog to another node; a restart of this node fetches damaged entries again", "other_node", request.Node, "error", err)
+		return nil, err
 	}
 	return response, nil
 }

@@ -9,55 +9,7 @@ import (
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
-	"lodestone.example/lodestone.git/internal/statements/catalog/migration"
 )
-
-// localCopy is this node's committed history, and the state that it produces. It is immutable.
-type localCopy struct {
-	history consensus.History
-	state   *ddl.State
-	// legacy is the catalog of format 1, from which state stems while history is empty.
-	legacy   migration.Copy
-	replaced chan struct{} // Closed when a newer copy is installed.
-}
-
-func newEmptyCopy() *localCopy {
-	return &localCopy{state: ddl.NewState(), replaced: make(chan struct{})}
-}
-
-func (l *localCopy) getPosition() consensus.Position {
-	return consensus.Position{Head: l.history.GetHead(), LegacyVersion: l.legacy.Version}
-}
-
-// extend returns the copy after entries, which can begin with some that l has. It fails unless the result descends from l.
-func (l *localCopy) extend(entries []*consensus.Entry) (*localCopy, error) {
-	next := &localCopy{history: l.history, replaced: make(chan struct{})}
-	var changes []*ddl.Change
-	for _, entry := range entries {
-		if l.history.Contains(entry.Head) {
-			continue
-		}
-		if head := next.history.GetHead(); entry.Parent != head {
-			return nil, fmt.Errorf("%w: entry %s does not follow %s", consensus.ErrDiverged, entry.Head, head)
-		}
-		change, err := ddl.DecodeChange(entry.Change)
-		if err != nil {
-			return nil, fmt.Errorf("decode catalog entry %s: %w", entry.Head, err)
-		}
-		next.history, changes = append(next.history, entry), append(changes, change)
-	}
-	switch {
-	case changes == nil:
-		return l, nil
-	case next.history.Excludes(l.getPosition()):
-		return nil, fmt.Errorf("%w: it was migrated without version %d of format 1", consensus.ErrDiverged, l.legacy.Version)
-	case len(l.history) == 0:
-		next.state = ddl.NewState().Apply(changes...)
-	default:
-		next.state = l.state.Apply(changes...)
-	}
-	return next, nil
-}
 
 // loadFiles sets the copy and the acceptor. What fails its checksum is fetched again, and the disk then counts as empty.
 func (c *Catalog) loadFiles() error {
@@ -70,16 +22,13 @@ func (c *Catalog) loadFiles() error {
 	}
 	var record consensus.Record
 	var confirmedHead consensus.Head
-	history, err := c.files.readLog()
+	local, err := c.files.readLog()
 	err = errors.Join(ignoreCorruption(err), ignoreCorruption(c.files.readValue(voteFile, &record)), c.files.syncFiles())
 	err = errors.Join(err, ignoreCorruption(c.files.readValue(confirmedFile, &confirmedHead)))
 	if err != nil {
 		return err
 	}
-	local, err := newEmptyCopy().extend(history)
-	if err != nil {
-		return fmt.Errorf("read %s: %w", c.files.getPath(logFile), err)
-	}
+	history := local.history
 	if err := ignoreCorruption(c.loadLegacyCopy(local)); err != nil {
 		return err
 	}
@@ -109,6 +58,7 @@ func (c *Catalog) install(entries ...*consensus.Entry) error {
 
 func (c *Catalog) replaceCopy(next *localCopy) {
 	c.applyEffects(next)
+	next.releaseDurableEntries(c.files.entryCount)
 	close(c.current.Swap(next).replaced)
 }
 
@@ -135,7 +85,7 @@ func (c *Catalog) markConfirmed() {
 func (c *Catalog) persistHistory() error {
 	c.installMutex.Lock()
 	defer c.installMutex.Unlock()
-	return c.files.extendLog(c.current.Load().history)
+	return c.files.extendLog(c.current.Load())
 }
 
 // repeatInstallation applies the effects of the current copy again if they failed, and returns their error.
@@ -162,7 +112,7 @@ func (c *Catalog) applyEffects(local *localCopy) {
 	}
 	errs := []error{c.config.Host.RaiseFormatVersion(local.state.FormatVersion)}
 	c.startMissedGroups(local.state)
-	persistError := c.files.extendLog(local.history)
+	persistError := c.files.extendLog(local)
 	for _, uuid := range c.config.Host.ListGroups() {
 		if local.state.IsDropped(uuid) {
 			errs = append(errs, c.config.Host.RemoveGroup(uuid))
@@ -170,7 +120,7 @@ func (c *Catalog) applyEffects(local *localCopy) {
 		}
 	}
 	if persistError != nil {
-		persistError = c.files.extendLog(local.history)
+		persistError = c.files.extendLog(local)
 	}
 	if persistError == nil && len(local.history) > 0 {
 		errs = append(errs, c.removeLegacyCatalog())

@@ -46,8 +46,8 @@ func (c *Catalog) notifyNodes(ctx context.Context, head consensus.Head, waitForA
 
 func (c *Catalog) notifySelectedNodes(ctx context.Context, nodes []topology.Node, head consensus.Head, waitForAll bool) []error {
 	request := &notifyRequest{Source: c.node.Name, Head: head}
-	if history := c.current.Load().history; head.Index > 0 && history.Contains(head) && len(history[head.Index-1].Data) <= maximumNotifiedEntryBytes {
-		request.Entry = history[head.Index-1].Data
+	if entry, err := c.files.readEntry(c.current.Load(), head); err == nil && len(entry.Data) <= maximumNotifiedEntryBytes {
+		request.Entry = entry.Data
 	}
 	_, errs := c.newNotifyTree(request, waitForAll).CallAll(ctx, nodes)
 	return errs

@@ -89,8 +89,12 @@ func (p *simulatedProcess) observeCopy() {
 		}
 	}
 	p.observedCopy = local
-	for _, entry := range local.history {
-		if p.entries[entry.Head] == nil {
+	for _, header := range local.history {
+		if p.entries[header.Head] == nil {
+			entry, err := p.catalog.files.readEntry(local, header.Head)
+			if err != nil {
+				panic(err)
+			}
 			p.recordEntry(entry)
 		}
 	}

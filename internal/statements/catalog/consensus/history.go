@@ -62,7 +62,14 @@ func (e *Entry) setData(data []byte) {
 	}
 }
 
-// History is a chain of committed entries, from the first.
+// GetHeader returns e without Change and Data.
+func (e *Entry) GetHeader() *Entry {
+	header := *e
+	header.Change, header.Data = nil, nil
+	return &header
+}
+
+// History is a chain of committed entries, from the first. The rules read only their headers.
 type History []*Entry
 
 // GetHead returns the head of the last entry.
