@@ -161,7 +161,7 @@ func testInterruptedReplacement(s *session) {
 	s.expectSums("partial", "1 3 3; 2 3 3")
 	waitForCopy := func(isExpected bool) {
 		clustertest.WaitUntil(s.t, fmt.Sprint("the existence of the copy is ", isExpected), func() error {
-			if paths := s.listPartFiles(s.Nodes[0], "partial", "copy-*"); (paths != nil) != isExpected {
+			if paths := s.listPartFiles(s.Nodes[1], "partial", "copy-*"); (paths != nil) != isExpected {
 				return fmt.Errorf("files %v", paths)
 			}
 			return nil
@@ -173,12 +173,12 @@ func testInterruptedReplacement(s *session) {
 	defer func() { isStopped.Store(true); statement.Wait() }()
 	statement.Go(func() {
 		for !isStopped.Load() { // On busy cores, an attempt can end before it has copied a row.
-			_, _ = s.Nodes[4].Execute(s.t, client.Request{Query: "ALTER TABLE partial REPLACE PARTITION 1 FROM partial_source SETTINGS receive_timeout = 3, distributed_ddl_task_timeout = 2"})
+			_, _ = s.Nodes[0].Execute(s.t, client.Request{Query: "ALTER TABLE partial REPLACE PARTITION 1 FROM partial_source SETTINGS receive_timeout = 3, distributed_ddl_task_timeout = 2"})
 		}
 	})
 	waitForCopy(true)
 	isStopped.Store(true)
-	s.Nodes[4].Kill()
+	s.Nodes[0].Kill() // Another node than the first must cancel the replacement.
 	statement.Wait()
 	s.expectSums("partial", "1 3 3; 2 3 3")
 	waitForCopy(false)

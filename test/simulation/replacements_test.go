@@ -64,3 +64,21 @@ func newReplacementSchedule(seed uint64) *world {
 func TestReplacementSchedules(t *testing.T) {
 	runSchedules(t, newReplacementSchedule, max(*scheduleCount/8, 1), []string{"finished replacement", "fork", "void", "drop"})
 }
+
+var replacementScenarios = []scenario{{name: "detached-copy-is-canceled", run: runDetachedCopyIsCanceled}}
+
+var replacementMutations = []mutation{{"canceled-copy-is-attached", "detached-copy-is-canceled", rowsReturned, []edit{{
+	catalogDirectory + "ddl/replace_partition.go", "previous.listDetachedCopies(definition, []manifest.PartitionOperation{drop})", "nil",
+}}}}
+
+func runDetachedCopyIsCanceled(s *script, _, _, _ *node) {
+	s.execute(beginReplacement)
+	s.saveNew(replacedPartition)
+	copied := s.createInsertInto(replacedPartition)
+	copied.prefix = copyPrefix
+	s.save(copied)
+	s.execute("ALTER TABLE t DETACH PARTITION " + replacedPartition)
+	s.execute(cancelReplacement)
+	s.execute("ALTER TABLE t ATTACH PARTITION " + replacedPartition)
+	s.checkCopies(copied, copyPartition, 0)
+}

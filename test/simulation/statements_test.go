@@ -40,7 +40,9 @@ type statement struct {
 	effect     effect
 	partition  string // Empty means all.
 	sparesCopy bool
-	person     int // Of deletesRows.
+	// includesDetached says that a drop also removes detached rows. A canceled replacement leaves nothing.
+	includesDetached bool
+	person           int // Of deletesRows.
 }
 
 func (s statement) affects(rows *share) bool {
@@ -49,7 +51,7 @@ func (s statement) affects(rows *share) bool {
 }
 
 func describeStatement(text string, version uint64) statement {
-	described := statement{version: version, sparesCopy: text == finishReplacement}
+	described := statement{version: version, sparesCopy: text == finishReplacement, includesDetached: text == cancelReplacement}
 	_, described.partition, _ = strings.Cut(text, "PARTITION ")
 	described.person, _ = strconv.Atoi(strings.TrimPrefix(text, deleteStatement))
 	for keywords, effect := range effects {
@@ -177,7 +179,7 @@ func (v *catalogVersion) getRowState(s *share, version uint64) (isDropped, isDet
 	for _, later := range v.statements {
 		if later.version <= version && later.affects(s) {
 			isDetached = later.effect == detachesRows || isDetached && later.effect != attachesRows
-			if later.effect == dropsRows && !isDetached {
+			if later.effect == dropsRows && (!isDetached || later.includesDetached) {
 				return true, false
 			}
 		}

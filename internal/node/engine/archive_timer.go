@@ -48,7 +48,7 @@ func (e *Engine) RunArchives(ctx context.Context, delayedExpiries <-chan string)
 		state := e.config.Catalog.GetState()
 		maps.DeleteFunc(clocks, func(uuid string, _ *archiveClock) bool { return state.FindTableByUUID(uuid) == nil })
 		for _, source := range state.ListStoredTables() {
-			if isFirstNode {
+			if e.node.Shard == 1 { // The node that has failed can be the first.
 				e.cancelExpiredReplacements(ctx, state.FindTableByUUID(source.UUID))
 			}
 			if !source.IsRollupSource() && source.Seal == nil {

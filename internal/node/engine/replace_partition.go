@@ -194,11 +194,23 @@ func (e *Engine) cancelReplacement(ctx context.Context, tableUUID, id string) {
 	}
 }
 
-// cancelExpiredReplacements cancels those whose node has failed. A wrong clock can only make a statement fail.
+// cancelExpiredReplacements cancels those whose node has failed, and drops what earlier cancellations have left.
+// Any number of nodes can run it at once. A wrong clock can only make a statement fail.
 func (e *Engine) cancelExpiredReplacements(ctx context.Context, table *ddl.Table) {
 	for _, pending := range table.Definition.Replacements.Pending {
 		if time.Now().Unix() > pending.EndUnixTime && table.CanCancelReplacement(pending) {
 			e.cancelReplacement(ctx, table.Definition.UUID, pending.ID)
 		}
+	}
+	if len(table.CanceledCopies) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, cancelTimeout)
+	defer cancel()
+	logger := e.config.Logger.With("table", ddl.GetName(table.Definition).String(), "copies", table.CanceledCopies)
+	if err := e.executeWithArchives(ctx, &ddl.DropCanceledCopies{TableUUID: table.Definition.UUID}, ""); err != nil {
+		logger.Error("the table can show rows of a failed REPLACE PARTITION, which are not dropped yet", "error", err)
+	} else {
+		logger.Warn("dropped the rows that a failed REPLACE PARTITION had left")
 	}
 }

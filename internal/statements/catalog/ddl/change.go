@@ -155,6 +155,7 @@ func (s *State) applyChange(change *Change) {
 			updated.Definition.SkippedColumnIDs = previous.Definition.SkippedColumnIDs // The entries of format 2 lack them.
 			updated.ForeignVersions, updated.TTLReplacedAt = previous.ForeignVersions, previous.TTLReplacedAt
 			updated.LossPositions = previous.LossPositions
+			updated.CanceledCopies = slices.Concat(previous.CanceledCopies, previous.listDetachedCopies(updated.Definition, change.Operations[table.Definition.UUID]))
 			updated.Deletes, updated.Definition.DetachVersions = previous.Deletes, previous.Definition.DetachVersions
 			if before, after := previous.Definition, updated.Definition; before.TTL != "" && (before.TTL != after.TTL || before.TTLFunctionVersion != after.TTLFunctionVersion) {
 				updated.TTLReplacedAt = after.Version
@@ -178,6 +179,7 @@ func (s *State) applyChange(change *Change) {
 	for uuid, operations := range change.Operations {
 		s.updateTable(uuid, func(table *Table) {
 			table.Operations = append(table.Operations, operations...)
+			table.removeDroppedCopies()
 			if slices.ContainsFunc(operations, isDetachOrAttach) {
 				table.Definition.DetachVersions = table.listDetachVersions()
 			}

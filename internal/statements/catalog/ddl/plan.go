@@ -79,6 +79,8 @@ func Plan(state *State, request Request) (Entry, error) {
 		err = p.beginReplacement(statement)
 	case *EndReplacement:
 		err = p.endReplacement(statement)
+	case *DropCanceledCopies:
+		p.dropCanceledCopies(statement)
 	case *DeleteRows:
 		err = p.deleteRows(statement)
 	case *ExpireRows:

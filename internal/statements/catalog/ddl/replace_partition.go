@@ -113,8 +113,6 @@ func (p *planner) endReplacement(statement *EndReplacement) error {
 		drop.Partition, drop.SparedPartition = pending.PartitionID, copyID
 	}
 	definition := p.fenceTable(statement.TableUUID).Definition
-	drop.Version = definition.Version
-	p.change.Operations[definition.UUID] = []manifest.PartitionOperation{drop}
 	replacements := &definition.Replacements
 	// The drop also removes the other copies of the partition.
 	replacements.Pending = slices.DeleteFunc(slices.Clone(replacements.Pending), func(other schema.PendingReplacement) bool {
@@ -123,6 +121,7 @@ func (p *planner) endReplacement(statement *EndReplacement) error {
 	if len(replacements.Pending) == 0 {
 		replacements.Pending = nil
 	}
+	p.dropCopies(definition, previous.listDetachedCopies(definition, []manifest.PartitionOperation{drop}), drop)
 	if statement.IsCanceled {
 		p.describeEffect("(ALTER TABLE %s REPLACE PARTITION ID '%s' is canceled)", GetName(definition), pending.PartitionID)
 		return nil

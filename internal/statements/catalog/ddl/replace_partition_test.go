@@ -1,11 +1,14 @@
 package ddl
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/sql"
 )
 
@@ -66,6 +69,67 @@ func TestOnlyFinishedReplacementsAreShown(t *testing.T) {
 	for version, isHidden := range map[uint64]bool{first: false, pending: true, last: false, abandoned: true, later: false} {
 		if c.getReplacements().IsHidden(version) != isHidden {
 			t.Errorf("the copy at version %d is hidden: %t, expected %t", version, !isHidden, isHidden)
+		}
+	}
+}
+
+func (c *testCatalog) getCopyVisibility(version uint64, partitionID string) manifest.Visibility {
+	return c.state.FindTableByUUID(replacedUUID).BuildGroupTable(1).GetVisibility(manifest.MakeCopyPartition(version, partitionID), version)
+}
+
+func TestUnfinishedReplacementLeavesNoDetachedCopy(t *testing.T) {
+	for name, end := range map[string]func(*testCatalog) error{
+		"canceled": func(c *testCatalog) error {
+			return c.executeStep(&EndReplacement{TableUUID: replacedUUID, ID: "1", IsCanceled: true})
+		},
+		"overtaken": func(c *testCatalog) error {
+			later := &BeginReplacement{Table: sql.TableName{Name: "t"}, Source: sql.TableName{Name: "source"}, Partition: sql.Partition{ID: "1"}, ID: "later"}
+			return errors.Join(c.executeStep(later), c.executeStep(&EndReplacement{TableUUID: replacedUUID, ID: later.ID}))
+		},
+	} {
+		for _, detach := range []string{"ALTER TABLE t DETACH PARTITION 1", "ALTER TABLE t DETACH PARTITION ALL"} {
+			c := newReplacementCatalog(t)
+			version := c.beginReplacement(t, "1")
+			require.NoError(t, c.execute(t, detach))
+			require.NoError(t, end(c))
+			table := c.state.FindTableByUUID(replacedUUID)
+			if visibility := c.getCopyVisibility(version, "1"); visibility != manifest.Dropped || len(table.CanceledCopies) > 0 {
+				t.Errorf("%s after %s: the copy has visibility %d, expected %d; canceled copies %v", name, detach, visibility, manifest.Dropped, table.CanceledCopies)
+			}
+			if visibility := table.BuildGroupTable(1).GetVisibility("1", 1); visibility != manifest.Detached {
+				t.Errorf("%s after %s: the old rows have visibility %d, expected %d", name, detach, visibility, manifest.Detached)
+			}
+		}
+	}
+}
+
+func TestCanceledCopyOfEarlierReleaseIsDropped(t *testing.T) {
+	for _, isAttached := range []bool{false, true} {
+		c := newReplacementCatalog(t)
+		shownVersion := c.beginReplacement(t, "1")
+		require.NoError(t, c.executeStep(&EndReplacement{TableUUID: replacedUUID, ID: "1"}))
+		version := c.beginReplacement(t, "1")
+		require.NoError(t, c.execute(t, "ALTER TABLE t DETACH PARTITION 1"))
+		entry, err := Plan(c.state, Request{Statement: &EndReplacement{TableUUID: replacedUUID, ID: "1", IsCanceled: true}})
+		require.NoError(t, err)
+		// Release 81409328 has only the drop.
+		entry.Change.Operations[replacedUUID] = slices.DeleteFunc(entry.Change.Operations[replacedUUID], isDetachOrAttach)
+		c.state = c.state.Apply(entry.Change)
+		expectedVisibility := manifest.Detached
+		if isAttached {
+			expectedVisibility = manifest.Visible
+			require.NoError(t, c.execute(t, "ALTER TABLE t ATTACH PARTITION 1"))
+		}
+		require.NoError(t, c.execute(t, "ALTER TABLE t ADD COLUMN y UInt8"))
+		if copies := c.state.FindTableByUUID(replacedUUID).CanceledCopies; len(copies) != 1 || c.getCopyVisibility(version, "1") != expectedVisibility {
+			t.Fatalf("attached %t: canceled copies %v, expected one with rows", isAttached, copies)
+		}
+		require.NoError(t, c.executeStep(&DropCanceledCopies{TableUUID: replacedUUID}))
+		if copies := c.state.FindTableByUUID(replacedUUID).CanceledCopies; len(copies) != 0 || c.getCopyVisibility(version, "1") != manifest.Dropped {
+			t.Errorf("attached %t: canceled copies %v after the repair, expected none, and no rows", isAttached, copies)
+		}
+		if visibility := c.getCopyVisibility(shownVersion, "1"); visibility != expectedVisibility {
+			t.Errorf("attached %t: the finished copy has visibility %d, expected %d", isAttached, visibility, expectedVisibility)
 		}
 	}
 }

@@ -47,6 +47,8 @@ type Table struct {
 	OperationsAfter uint64                        `json:"operations_after,omitempty"`
 	// Deletes holds every delete, in order. A Change adds to them separately.
 	Deletes []schema.Delete `json:"-"`
+	// CanceledCopies follows from the changes. It has the canceled copies whose rows no operation has dropped.
+	CanceledCopies []CanceledCopy `json:"-"`
 	// ReservedVersion bounds the versions that a group can have logged under format 1. New versions are above it.
 	ReservedVersion uint64 `json:"reserved_version,omitempty"`
 	// IsTTLSuspended holds from a forced generation until MODIFY TTL or REMOVE TTL.
