@@ -57,6 +57,10 @@ var forcedMutations = []mutation{
 	{"extraction-needs-exact-position", "voided-attempt-returns-beside-lost-retry", foreignSurvivor, []edit{{
 		"protocol/inventory/extraction.go", "e.isInexact || ", "",
 	}}},
+	{"survivor-has-no-gap", "abandoned-merge-lacks-insert", withoutRows, []edit{{"protocol/inventory/losses.go", " || mayLackInsert(state, file)", ""}}},
+	{"extracted-survivor-has-no-gap", "extracted-file-lacks-insert", withoutRows, []edit{
+		{"protocol/inventory/losses.go", " || mayLackInsert(state, file)", ""}, {"protocol/inventory/extraction.go", "target.Min < target.Max || ", ""},
+	}},
 	{"earlier-staged-file-is-no-copy", "earlier-staged-file-beside-lost-part", "expected 1 loss", []edit{{
 		"protocol/inventory/losses.go", "source.Ticket.Epoch == file.Epoch", "true",
 	}}},

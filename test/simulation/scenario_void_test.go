@@ -12,6 +12,8 @@ var voidScenarios = []scenario{
 	{name: "last-copy-is-abandoned-merge", run: runLastCopyIsAbandonedMerge},
 	{name: "last-copy-has-expired-rows", run: runLastCopyHasExpiredRows},
 	{name: "abandoned-merge-within-lost-part", destroysRows: true, run: runAbandonedMergeWithinLostPart},
+	{name: "abandoned-merge-lacks-insert", destroysRows: true, run: func(s *script, r1, r2, r3 *node) { runAbandonedMergeLacksInsert(s, r1, r2, r3, false) }},
+	{name: "extracted-file-lacks-insert", destroysRows: true, run: func(s *script, r1, r2, r3 *node) { runAbandonedMergeLacksInsert(s, r1, r2, r3, true) }},
 	{name: "void-of-pending-merge", destroysRows: true, run: runVoidOfPendingMerge},
 	{name: "copy-returns-after-void-and-merge", run: runCopyReturnsAfterVoidAndMerge},
 	{name: "copy-returns-between-ttl-drops", run: runCopyReturnsBetweenTTLDrops},
@@ -111,6 +113,46 @@ func runAbandonedMergeWithinLostPart(s *script, r1, r2, r3 *node) {
 	s.voidMissing()
 	s.waitForSync(r1, r2, r3)
 	s.checkCopies(first, "1", 1)
+}
+
+// An abandoned branch lets an insert expire, and merges its neighbors. The adopted one keeps that insert, and loses the part that has it.
+// With isExtracted, the abandoned file also has an abandoned insert. The retry of the insert must not be a duplicate.
+func runAbandonedMergeLacksInsert(s *script, r1, r2, r3 *node, isExtracted bool) {
+	first, expired := s.saveNew("1"), s.saveExpired("1")
+	s.saveNew("1")
+	s.waitForMerges(r1, r2, r3)
+	s.saveNew("2")
+	s.waitForSync(r1, r2, r3)
+	backup := r1.disk.copyAsOld()
+	if isExtracted {
+		s.saveNew("1")
+		s.waitForSync(r1, r2, r3)
+	}
+	s.call(s.planTTLDrop(r1))
+	s.mergeParts()
+	s.waitForMerges(r1, r2, r3)
+	abandoned := r3.listPartFiles()[0]
+	s.stopWithDisk(r1, backup)
+	s.forkAt(r1, r2, r3)
+	s.loseFiles(r3)
+	s.saveNew("1")
+	s.waitForSync(r1, r2, r3)
+	s.mergeParts()
+	s.waitForMerges(r1, r2, r3)
+	destroyRows(first.getKey(0, 0), r1, r2, r3)
+	r3.crash()
+	s.returnFiles(r1) // A restart finds the loss.
+	s.returnFiles(r2)
+	s.elect(r1, r2)
+	s.returnFiles(r3, abandoned)
+	s.waitFor("r3 is caught up", func() bool { return r3.machine.GetStatus().IsCaughtUp })
+	s.runFor(electionTime)
+	s.voidMissing()
+	s.runFor(electionTime)
+	s.waitForSync(r1, r2, r3)
+	s.save(expired)
+	s.checkCopies(first, "1", 1)
+	s.checkCopies(expired, "1", 1)
 }
 
 // expireWithinAbandonedMerge leaves r3 down, with a merge of three inserts. The adopted branch lacks that merge, and

@@ -36,7 +36,7 @@ func FindLosses(state *manifest.Manifest, files []File, staged []StagedFile) []L
 					continue // Its replica has not applied the drop yet.
 				}
 				rowCount, attemptIDSum = rowCount+file.RowCount, attemptIDSum+file.AttemptIDSum
-				if file.Epoch < state.RebuiltIn || overlapsTombstone(partition, file) {
+				if file.Epoch < state.RebuiltIn || overlapsTombstone(partition, file) || mayLackInsert(state, file) {
 					continue // Nothing shows that the history expects all its rows. The void hands it to salvage.
 				}
 				loss.LostRowCount -= min(file.RowCount, loss.LostRowCount)
@@ -57,6 +57,12 @@ func FindLosses(state *manifest.Manifest, files []File, staged []StagedFile) []L
 // or voided can have included those rows, and the name of its file does not tell.
 func overlapsTombstone(partition *manifest.Partition, file File) bool {
 	return slices.ContainsFunc(partition.Tombstones, func(t manifest.Tombstone) bool { return t.Min <= file.Max && file.Min <= t.Max })
+}
+
+// mayLackInsert reports whether a branch that a forced restore has abandoned can have merged file, after it had removed an insert
+// within its range. A survivor must have every insert of the history in its range, because their records stay live.
+func mayLackInsert(state *manifest.Manifest, file File) bool {
+	return file.Min < file.Max && file.Epoch < state.ForcedIn
 }
 
 // maxVoidedRanges bounds the parts and survivors of one void entry.
