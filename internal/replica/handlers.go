@@ -18,6 +18,7 @@ func (h *Host) registerHandlers() {
 	linkMethod.Handle(server, h.handleLink)
 	shard.SubmitMethod.Handle(server, h.handleSubmit)
 	shard.DigestSeedMethod.Handle(server, h.handleDigestSeed)
+	shard.TokenConflictMethod.Handle(server, h.handleTokenConflict)
 	h.config.Shards.SetLocalReplica(h.node, h.handleSubmit, h.handleDigestSeed)
 	h.config.Shards.HandleRelays(server)
 	conditionMethod.Handle(server, h.handleCondition)

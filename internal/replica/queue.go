@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
+	insertidentity "lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
@@ -146,6 +147,20 @@ func (h *Host) CheckHead(ctx context.Context, group manifest.GroupID) error {
 	}
 	_, err = registry.DecodeStampedHead(heads[0])
 	return err
+}
+
+func (h *Host) handleTokenConflict(_ context.Context, request *shard.TokenConflictRequest) (*bool, error) {
+	g, err := h.getGroup(request.Table)
+	if err != nil {
+		return nil, err
+	}
+	writes, err := g.journal.GetCachedIndex().FindBlockWrites(request.Block.ID)
+	if len(writes) == 0 {
+		return new(false), err
+	}
+	var verdict manifest.Verdict
+	g.readState(func() { verdict, _ = insertidentity.Decide(g.machine.Manifest(), request.Block, writes) })
+	return new(verdict.Kind == manifest.ConflictBlock || verdict.Kind == manifest.MovedBlock), nil
 }
 
 // acquireRejectedPartitions is acquirePartitions for part.ReadOptions.SelectsRejected.

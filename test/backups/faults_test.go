@@ -78,12 +78,13 @@ func TestFaultsDuringStatements(t *testing.T) {
 	f.node = f.FindNode("s1r3")
 	// The first attempts of the two shards use these replicas.
 	workers := []*clustertest.Node{f.FindNode("s1r1"), f.FindNode("s2r2")}
-	f.runStatements("CREATE TABLE t " + eventColumns)
+	f.runStatements("CREATE TABLE t " + eventColumns + " SETTINGS insert_queue = 1")
 	f.insertBatches("t", 0, 10)
 
 	// A backup has the inserts that wait in the queue at its start.
 	clustertest.KillNodes(f.ListReplicas(2)...)
 	f.insertBatches("t", 10, 20)
+	f.node.WaitForResult(t, "SELECT count() FROM system.insert_queue", "1")
 	f.runStatements("BACKUP TABLE t TO Disk('s3', 'queued') SETTINGS id = 'queued' ASYNC")
 	clustertest.StartNodes(t, f.ListReplicas(2)...)
 	f.node.WaitForResult(t, "SELECT status, error FROM system.backups WHERE id = 'queued'", "BACKUP_CREATED\t")

@@ -44,6 +44,7 @@ const (
 	ReplacementIsAtomic  Promise = "a read has all rows of the last REPLACE PARTITION, or of one that is in progress, and no others"
 	ChangeKeepsValues    Promise = "each row counts once and keeps its values, before, while and after its columns get other names, types and defaults"
 	TokenOutlivesGrowth  Promise = "each token counts once in every read, before, while and after its table gets more shards"
+	QueueIsRequested     Promise = "only a table with insert_queue = 1 queues inserts"
 	ConflictIsKept       Promise = "a queued insert whose token has other values is kept as rejected, and no other insert is"
 	DeletedIsAbsent      Promise = "a delete removes the matching rows of every earlier insert, and nothing brings them back"
 	DeleteSparesOthers   Promise = "a delete keeps the other rows, and those of later inserts"
@@ -314,6 +315,9 @@ func (c *checker) checkInsertReply(insert *Insert) {
 	hasDefect := c.history.Batches[insert.Batch].Defect != ""
 	if hasDefect && insert.Outcome == Succeeded && !c.isQueuedConflict(insert) {
 		c.reportBatch(BadDataIsRejected, insert.Batch, "it was acknowledged")
+	}
+	if insert.IsQueued && !c.history.Batches[insert.Batch].RequestsQueue {
+		c.reportBatch(QueueIsRequested, insert.Batch, "it was queued")
 	}
 	isAmbiguous := insert.isAmbiguousRepeat() && c.canHaveUncertainAge(insert)
 	if !isAmbiguous && (!hasDefect || insert.Code != errcode.IncorrectData) {

@@ -44,9 +44,9 @@ func (c *localCluster) growCluster(ctx context.Context, shardCount int) error {
 			return err
 		})
 	}
-	statements := []string{"CREATE DATABASE IF NOT EXISTS " + r.database, "CREATE TABLE IF NOT EXISTS " + r.formatTableName(0) + " " + tableDefinition}
+	statements := []string{"CREATE DATABASE IF NOT EXISTS " + r.database, "CREATE TABLE IF NOT EXISTS " + r.formatTableName(0) + " " + tableDefinition + queueClause}
 	for index := range uint64(growingTableCount) {
-		statements = append(statements, "CREATE TABLE IF NOT EXISTS "+r.growth.getTable(index)+" "+growingDefinition)
+		statements = append(statements, "CREATE TABLE IF NOT EXISTS "+r.growth.getTable(index)+" "+growingDefinition+queueClause)
 	}
 	for _, text := range statements {
 		if err := execute(text); err != nil {

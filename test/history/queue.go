@@ -1,14 +1,23 @@
 package history
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/protocol/identity"
 )
 
 // This file has the steps and the rules of the insert queue. A read gets no exception for it.
+
+// Every table that receives tokens has queueClause, except the permanent one with unqueuedTableIndex.
+const (
+	queueClause        = " SETTINGS insert_queue = 1"
+	unqueuedTableIndex = tableCount - 1
+)
 
 // waitForDeliveries returns once no insert from before the call is queued.
 func (r *runner) waitForDeliveries(ctx context.Context) error {
@@ -27,17 +36,42 @@ func (r *runner) waitForDeliveries(ctx context.Context) error {
 	return nil
 }
 
-// checkQueueing requires that target saves an insert whose token selects the stopped shard.
-func (d *activeDataLossFault) checkQueueing(ctx context.Context, target *node) {
-	r := d.runner
-	batch := Batch{Table: chooseItem(d.random, r.tables).name}
-	for batch.Token == "" || identity.SelectShard(identity.MakeTokenID(batch.Token), len(r.nodes)/len(d.replicas)) != d.record.Shard {
-		batch.Token = createToken(d.random)
+// addBatchWithHome adds a batch whose token selects the shard home in a table that has always had all shards.
+func (r *runner) addBatchWithHome(random *rand.Rand, table string, home int) Batch {
+	batch := Batch{Table: table}
+	for batch.Token == "" || identity.SelectShard(identity.MakeTokenID(batch.Token), r.nodes[len(r.nodes)-1].Shard) != home {
+		batch.Token = createToken(random)
 	}
-	batch = r.addBatch(batch, []uint32{0, 1}, 2)
-	if err := r.waitUntil(ctx, func() error { return r.sendInsert(ctx, target, batch, chooseItem(d.random, insertFormats)).getError() }); err != nil {
-		r.addFailure(ShardsAreIndependent, "insert into %s with a token of the stopped shard %d: %v", batch.Table, d.record.Shard, err)
+	return r.addBatch(batch, []uint32{0, 1}, 2)
+}
+
+// checkQueueing requires that target queues an insert whose token selects the stopped shard.
+func (r *runner) checkQueueing(ctx context.Context, random *rand.Rand, target *node, stoppedShard int) {
+	batch := r.addBatchWithHome(random, r.queueTables[len(r.queueTables)-1], stoppedShard) // The first table has grown.
+	if err := r.waitUntil(ctx, func() error { return r.sendInsert(ctx, target, batch, chooseItem(random, textFormats)).getError() }); err != nil {
+		r.addFailure(ShardsAreIndependent, "insert into %s with a token of the stopped shard %d: %v", batch.Table, stoppedShard, err)
 	}
+}
+
+// checkQueueOfLastShard stops that shard, so that every run has queued inserts, and a conflict that only the stopped home could detect.
+func (c *localCluster) checkQueueOfLastShard(ctx context.Context) error {
+	r, home := c.runner, c.Nodes[len(c.Nodes)-1].Shard
+	if home == 1 {
+		return nil
+	}
+	// The generator of the faults is not used, so a seed keeps its schedule.
+	fault := &activeFault{runner: r, random: rand.New(rand.NewPCG(r.options.Seed, math.MaxUint64)), record: Fault{Kind: "stop shard"}}
+	saved, target := r.addBatchWithHome(fault.random, r.formatTableName(unqueuedTableIndex), home), r.nodes[0]
+	if err := r.waitUntil(ctx, func() error { return r.sendInsert(ctx, target, saved, jsonFormat).getError() }); err != nil {
+		return err
+	}
+	fault.recordStart(fmt.Sprint("shard ", home))
+	killNodes(c.GetReplicas(home))
+	r.checkQueueing(ctx, fault.random, target, home)
+	r.sendInsert(ctx, target, r.addBatch(Batch{Table: saved.Table, Token: saved.Token, Defect: TokenConflict}, []uint32{0}, 3), jsonFormat)
+	err := startNodes(ctx, c.GetReplicas(home))
+	fault.recordEnd()
+	return cmp.Or(err, c.finishRound(ctx))
 }
 
 // readRejected follows a read of the whole table, which has waited for the deliveries.
@@ -56,7 +90,7 @@ func (r *runner) readRejected(ctx context.Context, source *table) error {
 
 // canBeQueued reports whether the attempt can have saved batch in another shard than its home.
 func (i *Insert) canBeQueued(batch Batch) bool {
-	return batch.Token != "" && batch.Shard == 0 && (i.IsQueued || i.Outcome == Unknown || i.Outcome == Succeeded && i.IsNative)
+	return batch.RequestsQueue && batch.Token != "" && batch.Shard == 0 && (i.IsQueued || i.Outcome == Unknown || i.Outcome == Succeeded && i.IsNative)
 }
 
 // canBeQueuedDuring reports whether the shard of fault can have had the only copy of batch in its queue.

@@ -98,6 +98,8 @@ type Batch struct {
 	Defect Defect `json:",omitempty"`
 	// SkipsDeduplication sets insert_deduplicate=0. Such a batch has no token and only one attempt.
 	SkipsDeduplication bool `json:",omitempty"`
+	// RequestsQueue says that Table has insert_queue = 1.
+	RequestsQueue bool `json:",omitempty"`
 	// Column, if not empty, is an added column for which every row supplies a value other than the default.
 	Column string `json:",omitempty"`
 	// Query, if not empty, is the SELECT that supplies the rows.
@@ -313,6 +315,8 @@ type recorder struct {
 	history History
 	// queuedBatches has the batches of which an attempt can have been queued.
 	queuedBatches sync.Map
+	// queueTables has the names of the permanent tables with insert_queue = 1. It does not change after the clients have started.
+	queueTables []string
 }
 
 func (r *recorder) getTime() time.Duration { return time.Since(r.history.StartTime) }
@@ -365,7 +369,7 @@ func (r *recorder) addBatch(batch Batch, partitions []uint32, rowCount int) Batc
 func (r *recorder) completeBatch(batch Batch, fill func(*Batch)) Batch {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	batch.ID = uint32(len(r.history.Batches))
+	batch.ID, batch.RequestsQueue = uint32(len(r.history.Batches)), slices.Contains(r.queueTables, batch.Table)
 	fill(&batch)
 	r.history.Batches = append(r.history.Batches, batch)
 	return batch

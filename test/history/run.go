@@ -159,19 +159,23 @@ func (r *runner) createTables(ctx context.Context) error {
 		created := &table{name: r.formatTableName(index)}
 		created.newestPartition.Store(permanentPartitionCount + 1)
 		r.tables = append(r.tables, created)
-		statements = append(statements, "CREATE TABLE IF NOT EXISTS "+created.name+" "+tableDefinition)
+		text := "CREATE TABLE IF NOT EXISTS " + created.name + " " + tableDefinition
+		if index != unqueuedTableIndex && r.upgrade == nil { // The previous release can lack the setting.
+			text, r.queueTables = text+queueClause, append(r.queueTables, created.name)
+		}
+		statements = append(statements, text)
 	}
 	if r.hasStreams() {
 		statements = append(statements, "CREATE TABLE IF NOT EXISTS "+r.getStreamTable()+" "+streamDefinition)
 	}
 	if r.hasStreams() {
-		statements = append(statements, "CREATE TABLE IF NOT EXISTS "+r.getChangingTable()+" "+changingTableDefinition)
+		statements = append(statements, "CREATE TABLE IF NOT EXISTS "+r.getChangingTable()+" "+changingTableDefinition+queueClause)
 		for number := range uint64(replacedTableCount) {
-			statements = append(statements, "CREATE TABLE IF NOT EXISTS "+r.getReplacedTable(number)+" "+replacedTableDefinition)
+			statements = append(statements, "CREATE TABLE IF NOT EXISTS "+r.getReplacedTable(number)+" "+replacedTableDefinition+queueClause)
 		}
 	}
 	if r.hasDeletes() {
-		statements = append(statements, "CREATE TABLE IF NOT EXISTS "+r.getDeleteTable()+" "+deleteTableDefinition)
+		statements = append(statements, "CREATE TABLE IF NOT EXISTS "+r.getDeleteTable()+" "+deleteTableDefinition+queueClause)
 	}
 	if r.kafka != nil {
 		statements = append(statements, r.kafka.listDefinitions()...)
@@ -198,6 +202,10 @@ func (r *runner) runRounds(ctx context.Context) {
 	case r.local == nil:
 		r.injectFaults(ctx, r.options.Duration)
 	default:
+		if err := r.local.checkQueueOfLastShard(ctx); err != nil && ctx.Err() == nil {
+			r.addFailure(ClusterRecovers, "%v", err)
+			return
+		}
 		for deadline := time.Now().Add(r.options.Duration); time.Now().Before(deadline) && ctx.Err() == nil; {
 			r.sparesRegistry = r.local.dataLossFaultCount%3 == 2
 			r.injectFaults(ctx, min(r.options.RoundDuration, time.Until(deadline)))

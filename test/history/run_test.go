@@ -30,6 +30,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			if counts := report.CountEvents(); counts["final: rows"] == 0 || len(report.History.Faults) == 0 {
 				t.Errorf("the run has %d final rows and %d faults, expected some of each", counts["final: rows"], len(report.History.Faults))
 			}
+			if test.shardCount > 1 && report.CountEvents()["insert: marked queued"] == 0 {
+				t.Error("the run has queued no insert")
+			}
 			if test.restoreMode == config.RestoreAuto && report.CountEvents()["final: offsets"] == 0 {
 				t.Error("the run has no final record of a stream")
 			}

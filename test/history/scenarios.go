@@ -223,8 +223,8 @@ func (d *activeDataLossFault) stopShard(ctx context.Context) error {
 			break
 		}
 	}
-	if len(others) > 0 {
-		d.checkQueueing(ctx, chooseItem(d.random, others))
+	if len(others) > 0 && r.queueTables != nil {
+		r.checkQueueing(ctx, d.random, chooseItem(d.random, others), d.record.Shard)
 	}
 	wait.Sleep(ctx, electionDuration)
 	return errors.Join(startNodes(ctx, d.replicas),

@@ -56,7 +56,7 @@ func (r *runner) listRollupDefinitions() (statements []string) {
 		return statements
 	}
 	source, target := r.database+"."+viewSourceName, r.database+"."+viewTargetName
-	return append(statements, "CREATE TABLE IF NOT EXISTS "+source+" "+viewSourceDefinition, "CREATE TABLE IF NOT EXISTS "+target+" "+viewTargetDefinition,
+	return append(statements, "CREATE TABLE IF NOT EXISTS "+source+" "+viewSourceDefinition+queueClause, "CREATE TABLE IF NOT EXISTS "+target+" "+viewTargetDefinition,
 		"CREATE MATERIALIZED VIEW IF NOT EXISTS "+r.database+".view TO "+target+" AS "+fmt.Sprintf(viewQuery, source))
 }
 

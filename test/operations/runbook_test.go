@@ -30,6 +30,7 @@ const queueSection = "The insert queue grows"
 var scenarios = map[string]func(f *fixture, run func(expectedTexts ...string)){
 	"First look": func(_ *fixture, run func(...string)) { run("HEALTHY", table, "s1r3") },
 	queueSection: func(f *fixture, run func(...string)) {
+		f.Nodes[0].MustExecuteWithRetries(f.t, client.Request{Query: "ALTER TABLE " + table + " MODIFY SETTING insert_queue = 1"})
 		for _, node := range f.Nodes[4:] {
 			node.Kill()
 		}

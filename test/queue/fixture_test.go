@@ -19,6 +19,8 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 // With three shards, the catalog takes DDL while homeShard is down.
 const shardCount, homeShard = 3, 3
 
+const tableDefinition = "(batch String, id UInt64) ENGINE = MergeTree PARTITION BY id % 2 ORDER BY (batch, id)"
+
 // fixture is a cluster with the table events, whose rows are in the partition id % 2.
 type fixture struct {
 	*clustertest.Cluster
@@ -33,7 +35,7 @@ func startFixture(t *testing.T, options localcluster.Options) *fixture {
 	options.Shards, options.NodeCores = shardCount, 2
 	f := &fixture{Cluster: clustertest.Start(t, options), t: t}
 	f.node, f.home = f.Nodes[0], f.Nodes[3*(homeShard-1):]
-	f.query("CREATE TABLE events (batch String, id UInt64) ENGINE = MergeTree PARTITION BY id % 2 ORDER BY (batch, id)")
+	f.query("CREATE TABLE events " + tableDefinition + " SETTINGS insert_queue = 1")
 	return f
 }
 

@@ -19,7 +19,6 @@ import (
 
 func TestRetriesCountOnceAndConflictsAreKept(t *testing.T) {
 	f := startFixture(t, localcluster.Options{})
-	f.query("CREATE TABLE unqueued AS events SETTINGS insert_queue = 0")
 	f.save("earlier", 1, 2)
 	f.save("reused", 3)
 	f.killHome()
@@ -29,7 +28,6 @@ func TestRetriesCountOnceAndConflictsAreKept(t *testing.T) {
 	if result := f.Nodes[4].MustExecuteWithRetries(t, buildInsert("events", "new", 6, 7)); !result.Queued {
 		t.Fatal("the retry through another node was not queued")
 	}
-	f.requireError(buildInsert("unqueued", "new", 6), errcode.TooFewLiveReplicas, "shard 3")
 	if rowCount := f.query("SELECT sum(rows) FROM system.parts WHERE table = 'events'"); rowCount != "0" {
 		t.Fatalf("system.parts of shard 1 has %s rows, expected 0", rowCount)
 	}
@@ -58,12 +56,13 @@ func TestRetriesCountOnceAndConflictsAreKept(t *testing.T) {
 
 func TestDDLAppliesToQueuedRows(t *testing.T) {
 	f := startFixture(t, localcluster.Options{})
+	f.query("ALTER TABLE events ADD COLUMN unused UInt64, ADD COLUMN weight UInt64 DEFAULT 10")
 	f.killHome()
 	f.enqueue("truncated", 1, 2)
 	f.commitDDL("TRUNCATE TABLE events")
 	f.enqueue("dropped", 3, 4)
 	f.commitDDL("ALTER TABLE events DROP PARTITION 0")
-	f.commitDDL("ALTER TABLE events ADD COLUMN weight UInt64 DEFAULT 10")
+	f.commitDDL("ALTER TABLE events DROP COLUMN unused")
 	f.enqueue("kept", 7, 8)
 	f.requireError(client.Request{Query: "ALTER TABLE events DETACH PARTITION 0 SETTINGS distributed_ddl_task_timeout = 1"}, errcode.TableIsReadOnly, "must first be delivered")
 	f.startNodes(f.home...)

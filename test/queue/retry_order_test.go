@@ -18,6 +18,7 @@ func TestRetryDoesNotOvertakeQueuedCopy(t *testing.T) {
 	lateProxy, earlyProxy := f.startHomeProxy(1), f.startHomeProxy(2)
 	f.node = f.home[0]
 	f.query("ALTER TABLE events ADD COLUMN secret UInt64")
+	f.query("CREATE TABLE expiring " + tableDefinition + " TTL toDateTime(if(id = 1, 1000000000, 4000000000)) SETTINGS insert_queue = 1")
 	valued := buildInsert("events", "valued")
 	valued.Query, valued.Data = "INSERT INTO events (batch, id, secret) FORMAT TSV", []byte("valued\t1\t7\n")
 	lateProxy.disconnect()
@@ -25,11 +26,20 @@ func TestRetryDoesNotOvertakeQueuedCopy(t *testing.T) {
 	if !f.Nodes[0].MustExecuteWithRetries(t, valued).Queued {
 		t.Fatal("the insert was not queued")
 	}
+	if !f.Nodes[0].MustExecuteWithRetries(t, buildInsert("expiring", "expired", 1, 2)).Queued {
+		t.Fatal("the insert with an expired row was not queued")
+	}
+	const materializeTTL = "ALTER TABLE expiring MATERIALIZE TTL"
+	for _, statement := range []string{materializeTTL, "OPTIMIZE TABLE expiring FINAL", "ALTER TABLE events ADD COLUMN first UInt64"} {
+		f.requireError(client.Request{Query: statement + shortTimeout}, errcode.TableIsReadOnly, "must first be delivered")
+	}
 	f.query("ALTER TABLE events DROP COLUMN secret")
 	const addColumn = "ALTER TABLE events ADD COLUMN secret UInt64"
-	f.requireError(client.Request{Query: addColumn + " SETTINGS distributed_ddl_task_timeout = 1"}, errcode.TableIsReadOnly, "must first be delivered")
+	f.requireError(client.Request{Query: addColumn + shortTimeout}, errcode.TableIsReadOnly, "must first be delivered")
 	lateProxy.connect(t)
 	earlyProxy.connect(t)
+	f.query(materializeTTL)
+	f.requireResult("SELECT id FROM expiring", "2")
 	f.query(addColumn)
 	f.node.MustExecuteWithRetries(t, valued)
 	f.requireResult("SELECT batch, secret FROM events", "valued\t0")

@@ -181,6 +181,9 @@ func TestLocalDrillPassesWithFaultyShard(t *testing.T) {
 				"--fault", string(fault), "--fault-duration=2s"}, smallLoadFlags, flags)
 			report := decodeReport(t, clustertest.RunCommandWithTimeout(t, drillTimeout, arguments...))
 			checkFullReport(t, report, 2)
+			if fault == drill.KillQuorum && report.QueuedInsertCount == 0 {
+				t.Error("no insert was queued while shard 1 had no quorum")
+			}
 			if resumeSeconds := report.Shards[0].ResumeSeconds; fault == drill.AbsentHolder && resumeSeconds < 2 {
 				t.Errorf("shard 1 resumed after %.2f s, expected it to wait 2 s for its holder", resumeSeconds)
 			}

@@ -33,7 +33,7 @@ func startFixture(t *testing.T, options localcluster.Options) *fixture {
 	options.NodeCores = 2
 	f := &fixture{Cluster: clustertest.Start(t, options), t: t}
 	f.node = f.Nodes[0]
-	f.query(createEvents + " SETTINGS insert_queue = 0") // On a loaded machine the queue would hide the answer of a home.
+	f.query(createEvents)
 	return f
 }
 

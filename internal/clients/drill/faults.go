@@ -48,9 +48,26 @@ func (s *shardLoad) applyFaultNow(ctx context.Context) error {
 	endTime := time.Now().Add(options.FaultDuration)
 	s.load.reporter.addInterval(EventFault, endTime,
 		fmt.Sprintf("%s: %s, for %s", options.Fault, strings.Join(names, " and "), options.FaultDuration))
+	queuedCount := s.load.reporter.getQueuedInsertCount()
+	waitForEnd := func(ctx context.Context) error {
+		if err := sleepUntil(ctx, endTime); err != nil || !s.load.mustQueueInFault() {
+			return err
+		}
+		if err := waitUntil(ctx, options.Timeout, func() (bool, error) { return s.load.reporter.getQueuedInsertCount() > queuedCount, nil }); err != nil {
+			return fmt.Errorf("wait for a queued insert while shard %d has no quorum: %w", s.Number, err)
+		}
+		return nil
+	}
 	return runForEach(ctx, processes, func(ctx context.Context, process *localcluster.Process) error {
-		return applyFault(ctx, options.Fault, process, endTime)
+		return applyFault(ctx, options.Fault, process, endTime, waitForEnd)
 	})
+}
+
+// mustQueueInFault reports whether live inserts with tokens keep arriving for a shard without a quorum, and another shard can queue them.
+func (l *load) mustQueueInFault() bool {
+	options := l.options
+	return (options.Fault == KillQuorum || options.Fault == FreezeQuorum) && options.Source != SourceKafka && options.allowsAnyShard() &&
+		options.LiveRowsPerSecond > 0 && len(l.target.Shards) > 1
 }
 
 // selectMeters returns the meters of the nodes in nodeNames.
@@ -65,10 +82,10 @@ func (l *load) selectMeters(nodeNames []string) (selected meters) {
 	return selected
 }
 
-func applyFault(ctx context.Context, fault Fault, process *localcluster.Process, endTime time.Time) error {
+func applyFault(ctx context.Context, fault Fault, process *localcluster.Process, endTime time.Time, waitForEnd func(context.Context) error) error {
 	switch fault {
 	case FreezeLeader, FreezeReplica, FreezeCoordinator, FreezeZone, FreezeQuorum:
-		return pauseUntil(ctx, process, endTime)
+		return pauseDuring(process, func() error { return waitForEnd(ctx) })
 	case SlowLeader, SlowShard:
 		for time.Now().Before(endTime) {
 			if err := pauseUntil(ctx, process, time.Now().Add(slowPauseDuration)); err != nil {
@@ -79,7 +96,7 @@ func applyFault(ctx context.Context, fault Fault, process *localcluster.Process,
 		return nil
 	default:
 		process.Kill()
-		if err := sleepUntil(ctx, endTime); err != nil {
+		if err := waitForEnd(ctx); err != nil {
 			return err
 		}
 		return process.Start(ctx)
@@ -87,10 +104,14 @@ func applyFault(ctx context.Context, fault Fault, process *localcluster.Process,
 }
 
 func pauseUntil(ctx context.Context, process *localcluster.Process, endTime time.Time) error {
+	return pauseDuring(process, func() error { return sleepUntil(ctx, endTime) })
+}
+
+func pauseDuring(process *localcluster.Process, waitForEnd func() error) error {
 	if err := process.Pause(); err != nil {
 		return err
 	}
-	if err := sleepUntil(ctx, endTime); err != nil {
+	if err := waitForEnd(); err != nil {
 		return err
 	}
 	return process.Resume()

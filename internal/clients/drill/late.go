@@ -18,11 +18,12 @@ func (o Options) hasLateRows() bool { return o.LateFraction > 0 }
 
 // listSchemaStatements returns the statements that create the table. Its TTL spares the oldest late row.
 func (o Options) listSchemaStatements() []string {
-	if !o.hasLateRows() {
-		return workload.ListSchemaStatements(o.Table)
+	create := workload.BuildCreateEvents(o.Table)
+	if o.hasLateRows() {
+		create = workload.BuildCreateHourlyEvents(o.Table, max(workload.EventTTLDays, o.LateHours/workload.LateHoursPerDay+3))
 	}
-	ttlDays := max(workload.EventTTLDays, o.LateHours/workload.LateHoursPerDay+3)
-	return []string{workload.CreateDatabase, workload.BuildCreateHourlyEvents(o.Table, ttlDays), workload.BuildCreateDistributed(o.Table)}
+	// Each batch has its own token. The statement ends with its settings.
+	return []string{workload.CreateDatabase, create + ", insert_queue = 1", workload.BuildCreateDistributed(o.Table)}
 }
 
 // getPartitionStart returns the first time of the partition that has eventTime.

@@ -29,7 +29,9 @@ type Report struct {
 	Kafka        *KafkaResult      `json:"kafka,omitempty"`
 	// InsertErrors counts the failed insert attempts by the name of the error code.
 	InsertErrors map[string]int `json:"insert_errors"`
-	Series       []Sample       `json:"series"`
+	// QueuedInsertCount counts the acknowledgements of the insert queue.
+	QueuedInsertCount int      `json:"queued_inserts"`
+	Series            []Sample `json:"series"`
 	// Latencies holds every measured latency in milliseconds, by kind, so that merged percentiles are exact.
 	Latencies map[string][]float64 `json:"latencies_ms"`
 }
@@ -158,6 +160,7 @@ func MergeReports(reports ...*Report) *Report {
 		result.Verified.RowCount += report.Verified.RowCount
 		result.Coordinators = cmp.Or(result.Coordinators, report.Coordinators)
 		result.Kafka = cmp.Or(result.Kafka, report.Kafka)
+		result.QueuedInsertCount += report.QueuedInsertCount
 		for name, count := range report.InsertErrors {
 			result.InsertErrors[name] += count
 		}
@@ -259,6 +262,11 @@ func (r *reporter) addViolations(violations []string) {
 func (r *reporter) addLatency(kind string, since time.Time) {
 	milliseconds := float64(time.Since(since).Microseconds()) / 1000
 	r.update(func(report *Report) { report.Latencies[kind] = append(report.Latencies[kind], milliseconds) })
+}
+
+func (r *reporter) getQueuedInsertCount() (count int) {
+	r.update(func(report *Report) { count = report.QueuedInsertCount })
+	return count
 }
 
 func (r *reporter) countInsertError(err error) {

@@ -54,6 +54,9 @@ func (r *Report) WriteSummary(w io.Writer) error {
 		}
 		text.WriteString("\n")
 	}
+	if r.QueuedInsertCount > 0 {
+		fmt.Fprintf(&text, "Queued inserts: %d\n", r.QueuedInsertCount)
+	}
 	for _, name := range slices.Sorted(maps.Keys(r.InsertErrors)) {
 		fmt.Fprintf(&text, "Insert attempts answered with %s: %d\n", name, r.InsertErrors[name])
 	}

@@ -78,6 +78,9 @@ func (w *writer) save(ctx context.Context, batch workload.Batch, body []byte, in
 		if err == nil && result.Duplicate && !mayBeSaved {
 			w.reporter.addViolation("shard %d: new batch %#x was answered as a duplicate", w.shard.Number, batch.Number)
 		}
+		if result.Queued {
+			w.reporter.update(func(report *Report) { report.QueuedInsertCount++ })
+		}
 		mayBeSaved = mayBeSaved || !isDefiniteRefusal(err)
 		if !mayBeSaved && errcode.Is(err, errcode.TableIsReadOnly) && insertion.acceptsRefusal != nil && insertion.acceptsRefusal() {
 			return nil

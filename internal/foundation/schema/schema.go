@@ -111,6 +111,7 @@ type Table struct {
 	SkippedColumnIDs []ColumnIDRange `json:"skipped_column_ids,omitempty"`
 
 	Deduplication Deduplication `json:"deduplication,omitzero"`
+	QueueState    QueueState    `json:"queue_state,omitempty"`
 	// Streams follows from the entries of the catalog, and is absent from the definition that a shard logs. See GetStreamCatalog.
 	Streams StreamCatalog `json:"-"`
 	// DetachVersions follows from the entries too.

@@ -77,7 +77,7 @@ func (x *execution) materializeTTL(ctx context.Context, name sql.TableName, comm
 	}
 	request := maintenanceRequest{Action: expirePartsAction, TableUUID: table.UUID, TableVersion: table.Version}
 	if request.PartitionID, err = ddl.GetPartitionID(table, command.Partition); err == nil {
-		err = x.archiveRollups(ctx, table)
+		err = x.prepareExpiry(ctx, table)
 	}
 	switch {
 	case err != nil:

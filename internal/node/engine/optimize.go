@@ -41,7 +41,7 @@ func (x *execution) optimize(ctx context.Context, statement *sql.Optimize) error
 	}
 	appliesTTL := statement.Final && table.TTL != ""
 	if appliesTTL {
-		if err := x.archiveRollups(ctx, table); err != nil {
+		if err := x.prepareExpiry(ctx, table); err != nil {
 			return err
 		}
 	}

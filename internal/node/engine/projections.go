@@ -22,6 +22,9 @@ func (x *execution) waitForMutations(ctx context.Context, statement sql.Statemen
 	if !isAlter {
 		return nil
 	}
+	if err := x.removeDisabledQueue(ctx, alter); err != nil {
+		return err
+	}
 	if err := x.materializeIndexes(ctx, alter); err != nil || x.settings.MutationsSync == 0 {
 		return err
 	}

@@ -3,12 +3,15 @@ package engine
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/query"
 )
@@ -23,13 +26,13 @@ func (e *Engine) waitForQueue(ctx context.Context, table *schema.Table, options 
 
 // executeAfterDeliveries runs a statement of the catalog, once the queues have delivered the inserts that it concerns.
 func (e *Engine) executeAfterDeliveries(ctx context.Context, statement *ddl.AfterArchives, database string) error {
-	for attemptCount := 0; ; attemptCount++ {
+	for attemptCounts := map[string]int{}; ; {
 		err := e.config.Catalog.Execute(ctx, statement, database)
 		needed, isNeeded := errors.AsType[*ddl.QueueDrainNeededError](err)
 		if !isNeeded {
 			return err
 		}
-		if attemptCount == maximumArchiveAttempts {
+		if attemptCounts[needed.Table.UUID]++; attemptCounts[needed.Table.UUID] > maximumArchiveAttempts {
 			return errcode.New(errcode.TableIsReadOnly, "the statement was not executed: %v, and other statements keep changing that table", err)
 		}
 		if statement.DrainedVersions[needed.Table.UUID], err = e.drainQueues(ctx, needed); err != nil {
@@ -40,10 +43,20 @@ func (e *Engine) executeAfterDeliveries(ctx context.Context, statement *ddl.Afte
 }
 
 // drainQueues returns an element of ddl.AfterArchives.DrainedVersions.
-func (e *Engine) drainQueues(ctx context.Context, needed *ddl.QueueDrainNeededError) (uint64, error) {
-	// The first drain precedes the seal, which would stop the loaders for as long as a shard is down.
+func (e *Engine) drainQueues(ctx context.Context, needed *ddl.QueueDrainNeededError) (_ uint64, err error) {
 	table := needed.Table
-	err := e.waitForQueue(ctx, table, replica.DrainOptions{MinimumVersion: table.Version})
+	if needed.EnablesQueue {
+		if err := e.config.Catalog.Execute(ctx, &ddl.SetQueueState{TableUUID: table.UUID, State: schema.QueuePresent}, ""); errcode.Is(err, errcode.Unfinished) {
+			return 0, errors.New("the catalog or a shard has not confirmed it") // The advice of that code is not for the client's statement.
+		} else if err != nil {
+			return 0, err
+		}
+		if table, err = e.findDefinition(table.UUID); err != nil {
+			return 0, err
+		}
+	}
+	// The first drain precedes the seal, which would stop the loaders for as long as a shard is down.
+	err = e.waitForQueue(ctx, table, replica.DrainOptions{MinimumVersion: table.Version})
 	if err != nil || needed.SealedPartitionIDs == nil {
 		return table.Version, err
 	}
@@ -54,6 +67,41 @@ func (e *Engine) drainQueues(ctx context.Context, needed *ddl.QueueDrainNeededEr
 		return 0, err
 	}
 	return table.Version, e.waitForQueue(ctx, table, replica.DrainOptions{MinimumVersion: table.Version})
+}
+
+// prepareExpiry precedes a statement that removes the expired rows of every acknowledged insert. No search for those sees a queued insert, and
+// a retry that overtook its delivery would be stored as a later one.
+func (x *execution) prepareExpiry(ctx context.Context, table *schema.Table) error {
+	drainContext, cancel := context.WithTimeout(ctx, x.getDDLTimeout())
+	defer cancel()
+	if err := x.waitForQueue(drainContext, table, replica.DrainOptions{}); err != nil {
+		return errcode.New(errcode.TableIsReadOnly, "no row has expired, because the insert queues of %s must first be delivered: %v", ddl.GetName(table), err)
+	}
+	return x.archiveRollups(ctx, table)
+}
+
+// removeDisabledQueue follows an ALTER. If that has disabled the insert queue, it waits for the last deliveries, after which no read or
+// statement looks for queued inserts.
+func (x *execution) removeDisabledQueue(ctx context.Context, alter *sql.AlterTable) error {
+	if !slices.ContainsFunc(alter.Commands, func(command sql.AlterCommand) bool {
+		return slices.ContainsFunc(command.Settings, func(setting sql.Setting) bool { return setting.Name == schema.InsertQueueSetting })
+	}) {
+		return nil
+	}
+	table, err := x.config.Catalog.GetState().Resolve(x.qualify(alter.Table))
+	// Before version 5, a node of the previous release can still queue inserts.
+	if err != nil || table.RequestsInsertQueue() || table.GetQueueState() == schema.QueueAbsent || x.config.Host.GetFormatVersion() < clusterformat.Version5 {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, x.getDDLTimeout())
+	defer cancel()
+	if err = x.waitForQueue(ctx, table, replica.DrainOptions{MinimumVersion: table.Version, RefusesDetached: true}); err == nil {
+		err = x.config.Catalog.Execute(ctx, &ddl.SetQueueState{TableUUID: table.UUID, State: schema.QueueAbsent, DrainedVersion: table.Version}, "")
+	}
+	if err != nil {
+		return errcode.New(errcode.Unfinished, "table %s queues no further insert, but its reads still look for queued ones until the statement is repeated: %v", ddl.GetName(table), err)
+	}
+	return nil
 }
 
 // queueRow has Home 0 for the rejected inserts.

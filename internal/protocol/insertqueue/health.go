@@ -9,6 +9,7 @@ import (
 
 // Answer is what one replica says to the question who leads its group.
 type Answer struct {
+	Node string
 	// Code is 0 for a leader that takes requests.
 	Code        errcode.Code
 	IsTransient bool

@@ -70,7 +70,7 @@ func (c *Client) AskReplicas(group manifest.GroupID) <-chan insertqueue.Answer {
 		defer close(answers)
 		for answer := range c.askReplicas(group, "", delegation{hedgeDelay: probeHedgeDelay}) {
 			if reply := answer.Reply; reply != nil {
-				answers <- insertqueue.Answer{Code: reply.Code, IsTransient: reply.IsTransient, LacksOnlyReplica: reply.LacksOnlyReplica, Rates: reply.Rates}
+				answers <- insertqueue.Answer{Node: answer.Node, Code: reply.Code, IsTransient: reply.IsTransient, LacksOnlyReplica: reply.LacksOnlyReplica, Rates: reply.Rates}
 			}
 		}
 	}()

@@ -11,9 +11,11 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
 const (
@@ -32,6 +34,7 @@ const (
 // QueueShards is the part of *shard.Client that decides about a bypass.
 type QueueShards interface {
 	AskReplicas(group manifest.GroupID) <-chan insertqueue.Answer
+	HasTokenConflict(ctx context.Context, nodeNames []string, request *shard.TokenConflictRequest) bool
 }
 
 // shardMonitor decides which shards of one table the inserts of this node bypass. Package insertqueue has its rules.
@@ -55,9 +58,20 @@ type monitoredShard struct {
 	isDown       bool // The cause of the bypass is not only slowness.
 	wasSuspect   bool // At probedAt.
 	probedAt     time.Time
+	// answeringNodes has the replicas that the last probe has reached.
+	answeringNodes []string
 	// The last bypass was for at least bypassTime, and ended at resumedAt.
 	queuedAt, resumedAt time.Time
 	bypassTime          time.Duration
+}
+
+func (s *monitoredShard) recordAnswers(answers []insertqueue.Answer) {
+	s.answeringNodes = nil
+	for _, answer := range answers {
+		if answer.Node != "" {
+			s.answeringNodes = append(s.answeringNodes, answer.Node)
+		}
+	}
 }
 
 func newShardMonitor(config *Config, tableUUID string, shardCount int) *shardMonitor {
@@ -138,6 +152,7 @@ func (m *shardMonitor) examineShard(shardNumber, shardCount int, minThroughput f
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		s.probedAt, s.wasSuspect = time.Now(), isSuspect
+		s.recordAnswers(answers)
 		if s.direct.Err() == nil && (insertqueue.Assess(answers) == insertqueue.Unavailable || isSlow && insertqueue.MayBypassSlowShard(m.bypassedCount, shardCount)) {
 			m.beginBypass(shardNumber, shardCount, !isSlow)
 		}
@@ -217,6 +232,15 @@ func (m *shardMonitor) admitToQueue(home int, startTime time.Time) (bool, error)
 	return err == nil, nil
 }
 
+// hasTokenConflict asks those replicas of a bypassed shard that answer probes. A frozen one therefore delays no insert.
+func (m *shardMonitor) hasTokenConflict(ctx context.Context, shardNumber int, block shard.Block) bool {
+	m.mutex.Lock()
+	nodeNames := m.getShard(shardNumber).answeringNodes
+	m.mutex.Unlock()
+	return m.config.FormatVersion.Get() >= clusterformat.Version5 &&
+		m.config.QueueShards.HasTokenConflict(ctx, nodeNames, &shard.TokenConflictRequest{Table: m.tableUUID, Block: block})
+}
+
 func (m *shardMonitor) recordQueued(home int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -250,10 +274,12 @@ func (m *shardMonitor) beginBypass(shardNumber, shardCount int, isDown bool) {
 
 // needsBypass does not wait for the deliveries. The weakest shard of a saturated cluster would never catch up with them.
 func (m *shardMonitor) needsBypass(shardNumber, shardCount int, minimumEndTime time.Time) bool {
-	availability := insertqueue.Assess(m.probeShard(shardNumber, shardCount))
+	answers := m.probeShard(shardNumber, shardCount)
+	availability := insertqueue.Assess(answers)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	s := m.getShard(shardNumber)
+	s.recordAnswers(answers)
 	s.isDown = availability == insertqueue.Unavailable
 	return time.Since(s.queuedAt) <= bypassIdleTimeout && availability != insertqueue.Refusing && (s.isDown || time.Now().Before(minimumEndTime))
 }

@@ -11,7 +11,10 @@ import (
 )
 
 // healthyShards counts its probes, and answers each as a leader.
-type healthyShards struct{ probeCount atomic.Int64 }
+type healthyShards struct {
+	QueueShards
+	probeCount atomic.Int64
+}
 
 func (s *healthyShards) AskReplicas(manifest.GroupID) <-chan insertqueue.Answer {
 	s.probeCount.Add(1)

@@ -27,7 +27,7 @@ var errBypassed = errcode.New(errcode.TooFewLiveReplicas, "the shard is down or 
 // canQueue requires a token, which makes any number of attempts count once.
 func (i *Insert) canQueue() bool {
 	return i.input.Kind == identity.Token && i.options.ShardID == 0 && i.options.Origin == nil && i.options.Sink == nil && i.spill == nil &&
-		i.table.HasInsertQueue() && i.service.config.QueueShards != nil
+		i.table.RequestsInsertQueue() && i.table.HasInsertQueue() && i.service.config.QueueShards != nil
 }
 
 func (i *Insert) getMonitor() *shardMonitor {
@@ -93,6 +93,7 @@ func (i *Insert) writeOrQueue(ctx context.Context, target insertid.Request) outc
 	if err != nil {
 		return outcome{err: err}
 	}
+	isAdmitted = isAdmitted && !i.hasKnownConflict(ctx, target)
 	var refusal error
 	queueShards := slices.DeleteFunc(insertqueue.ListQueueShards(target.BlockID, home, i.table.ShardCount), monitor.isBypassed)
 	for index := 0; isAdmitted && index < min(len(queueShards), maxQueueAttempts); index++ {
@@ -116,6 +117,26 @@ func (i *Insert) writeOrQueue(ctx context.Context, target insertid.Request) outc
 		result.err = errcode.New(errcode.TooManyParts, "%w; the home of the insert: %v", refusal, result.err)
 	}
 	return result
+}
+
+// hasKnownConflict reports whether a replica that answers, in any home of the token, has it with other values. Only the leader of
+// that home can then decide the insert.
+func (i *Insert) hasKnownConflict(ctx context.Context, target insertid.Request) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	monitor, homes := i.getMonitor(), append(slices.Clip(target.FormerShards), target.Shard)
+	return cmp.Or(wait.RunAll(len(homes), len(homes), func(index int) error {
+		request := target
+		request.Shard, request.FormerShards = homes[index], nil
+		if !monitor.isBypassed(request.Shard) {
+			if result, _ := request.LookUp(ctx, i.service.config.Shards); errors.Is(result.Err, shard.ErrTokenConflict) {
+				return result.Err
+			}
+		} else if monitor.hasTokenConflict(ctx, request.Shard, request.GetBlock()) {
+			return shard.ErrTokenConflict
+		}
+		return nil
+	})...) != nil
 }
 
 // writeDirectly is writeRows, unless a home of the token is bypassed.

@@ -58,7 +58,6 @@ func TestRefusedColumnChanges(t *testing.T) {
 		"t MODIFY SETTING max_threads = 1":                      "unknown",
 		"t MODIFY SETTING replicated_deduplication_window = -1": "unsigned integer",
 		"t MODIFY SETTING replicated_deduplication_window = 0":  "insert_deduplicate = 0",
-		"t MODIFY SETTING insert_queue = 0":                     "queued inserts",
 		"t_all MODIFY COLUMN n Int64":                           "does not change its target",
 		"t_all RENAME COLUMN n TO m":                            "does not change its target",
 		"sums RENAME COLUMN total TO other":                     "the engine uses",

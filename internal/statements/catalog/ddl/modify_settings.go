@@ -34,10 +34,7 @@ func modifySettings(table *schema.Table, command sql.AlterCommand) (bool, error)
 	if err := cmp.Or(checkTableSettings(assigned), checkWindowSettings(assigned)); err != nil {
 		return false, err
 	}
-	isQueueDisabled := func(table *schema.Table) bool { return table.Settings[schema.InsertQueueSetting] == "0" }
 	switch deduplication := &table.Deduplication; {
-	case isQueueDisabled(table) != isQueueDisabled(&previous):
-		return false, errcode.New(errcode.NotImplemented, "%s %s is not supported, because a query could miss queued inserts", command.Kind, schema.InsertQueueSetting)
 	case hasContentWindow(table) && !hasContentWindow(&previous):
 		deduplication.HasAddedWindow = true
 	case !hasContentWindow(table) && hasContentWindow(&previous) && !deduplication.HasAddedWindow:

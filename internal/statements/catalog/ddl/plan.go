@@ -75,6 +75,8 @@ func Plan(state *State, request Request) (Entry, error) {
 	switch statement := p.Statement.(type) {
 	case *ArchiveStep:
 		err = p.planArchiveStep(statement)
+	case *SetQueueState:
+		err = p.setQueueState(statement)
 	case *BeginReplacement:
 		err = p.beginReplacement(statement)
 	case *EndReplacement:
@@ -329,6 +331,7 @@ func (p *planner) createTable(statement *sql.CreateTable) error {
 	}
 	definition.UUID, definition.Database, definition.Name, definition.ShardCount = p.UUID, name.Database, name.Name, p.ShardCount
 	definition.Deduplication.DigestKeyID = schema.ComputeDigestKeyID(schema.DeriveDigestKey(p.state.DigestKey))
+	p.defineQueueState(definition)
 	p.recordFunctionVersions(definition, &schema.Table{}, true)
 	if err := cmp.Or(p.checkDeclarations(definition, &schema.Table{}), validateTable(definition, &schema.Table{}), p.checkRowExpiry(definition), p.requireKnownFunctions(definition), p.checkCollapsing(definition, &schema.Table{}), p.checkProjections(definition)); err != nil {
 		return err

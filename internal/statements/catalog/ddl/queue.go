@@ -16,9 +16,14 @@ type QueueDrainNeededError struct {
 	Table *schema.Table
 	// SealedPartitionIDs, if not nil, must be sealed from before the drain until the statement.
 	SealedPartitionIDs []string
+	// EnablesQueue says that the table must have schema.QueuePresent before the drain.
+	EnablesQueue bool
 }
 
 func (e *QueueDrainNeededError) Error() string {
+	if e.EnablesQueue {
+		return "the shards of " + GetName(e.Table).String() + " must first log its insert queue"
+	}
 	return "the insert queues of " + GetName(e.Table).String() + " must first be delivered"
 }
 
@@ -44,21 +49,43 @@ func (p *planner) requireDrainedQueues() error {
 	// An insert that is queued after the drain is concurrent with the statement, and no query sees it before its delivery. So it needs no seal.
 	for _, changed := range p.change.Tables {
 		previous := p.state.FindTableByUUID(changed.Definition.UUID)
-		if previous != nil && previous.Definition.HasInsertQueue() && p.drainedVersions[changed.Definition.UUID] == 0 && canRetryDiffer(previous.Definition, changed.Definition) {
-			return &QueueDrainNeededError{Table: previous.Definition}
+		if previous == nil {
+			continue
+		}
+		if err := p.followQueueSetting(previous.Definition, changed.Definition); err != nil {
+			return err
+		}
+		for _, table := range p.listTablesWithOtherRetries(previous.Definition, changed.Definition) {
+			if table.HasInsertQueue() && p.drainedVersions[table.UUID] == 0 {
+				return &QueueDrainNeededError{Table: table}
+			}
 		}
 	}
 	return nil
 }
 
-// canRetryDiffer reports whether an input that is read under altered can give an existing column other values, or return those of a dropped one.
-func canRetryDiffer(previous, altered *schema.Table) bool {
-	return slices.ContainsFunc(altered.Columns, func(c schema.Column) bool {
-		if before := previous.FindColumnByID(c.ID); before != nil {
-			return !hasSameMeaning(*before, c)
+// listTablesWithOtherRetries returns the stored tables in which the same input can give a column other values under altered than under previous.
+func (p *planner) listTablesWithOtherRetries(previous, altered *schema.Table) (tables []*schema.Table) {
+	var views []*schema.Table
+	switch {
+	case previous.View != nil:
+		if previous.View.Query != altered.View.Query && p.state.FindTableByUUID(previous.View.SourceUUID).Definition.Engine == schema.NullEngine {
+			views = []*schema.Table{previous}
 		}
-		return len(altered.Deduplication.DroppedColumns) > 0
-	})
+	case previous.Engine == schema.NullEngine: // A drop removes the column from the result of SELECT *.
+		if !slices.EqualFunc(previous.Columns, altered.Columns, hasSameMeaning) {
+			views = p.state.ListViewsFrom(previous.UUID)
+		}
+	case slices.ContainsFunc(altered.Columns, func(c schema.Column) bool {
+		before := previous.FindColumnByID(c.ID)
+		return before == nil || !hasSameMeaning(*before, c) // A new column takes a field that the queued insert has skipped.
+	}):
+		tables = []*schema.Table{previous}
+	}
+	for _, view := range views {
+		tables = append(tables, p.state.FindTableByUUID(view.View.TargetUUID).Definition)
+	}
+	return tables
 }
 
 // hasSameMeaning reports whether an insert treats both columns alike.
