@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/foundation/diraddress"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
@@ -55,7 +56,8 @@ func writeArchive(t *testing.T, path string) {
 	saveArchive(t, cluster, path)
 }
 
-// saveArchive kills the nodes of cluster, and writes their data directories and an etcd snapshot to path.
+// saveArchive kills the nodes of cluster, and writes their data directories and an etcd snapshot to path. Each backup destination
+// is a directory of its name there.
 func saveArchive(t *testing.T, cluster *clustertest.Cluster, path string) {
 	directory := t.TempDir()
 	for _, node := range cluster.Nodes {
@@ -63,6 +65,9 @@ func saveArchive(t *testing.T, cluster *clustertest.Cluster, path string) {
 	}
 	for _, node := range cluster.Nodes {
 		require.NoError(t, os.CopyFS(filepath.Join(directory, node.Name), os.DirFS(node.DataDirectory)))
+	}
+	for _, destination := range cluster.Config.BackupDestinations {
+		require.NoError(t, os.CopyFS(filepath.Join(directory, destination.Name), os.DirFS(destination.Directory)))
 	}
 	require.NoError(t, cluster.SaveSnapshot(t.Context(), filepath.Join(directory, snapshotFile)))
 	file, err := os.Create(path)
@@ -97,6 +102,10 @@ func extractArchive(t *testing.T, cluster *clustertest.Cluster, path string) (sn
 	for _, node := range cluster.Nodes {
 		require.NoError(t, node.Erase())
 		require.NoError(t, os.Rename(filepath.Join(directory, node.Name), node.DataDirectory))
+		if _, err := os.Stat(filepath.Join(node.DataDirectory, diraddress.FileName)); err == nil { // Format 4 records the peer address.
+			result := clustertest.RunCommand(t, append([]string{"relocate", "--move"}, node.Command[2:]...)...)
+			require.Contains(t, result.Stdout+result.Stderr, "now belongs to "+node.Name)
+		}
 	}
 	return filepath.Join(directory, snapshotFile)
 }
