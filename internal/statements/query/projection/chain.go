@@ -1,6 +1,7 @@
 package projection
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,27 +10,65 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
+
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
-// prefix identifies the first inserts of a partition by the sums of their rows and attempt IDs.
+// prefix identifies the stored rows of the first inserts of a partition. rowCount includes their deleted rows.
 type prefix struct{ rowCount, digest uint64 }
 
-func (p prefix) add(rowCount, digest uint64) prefix {
-	return prefix{p.rowCount + rowCount, p.digest + digest}
+// position accumulates a prefix. Each field is a sum or a maximum, so it does not depend on how merges have divided the inserts into files.
+//
+// A drop and a load, or a replay, return an insert with its attempt ID and with other rows, but at a later table version. A forced generation
+// returns the rows of a delete, whose version no later one has. Otherwise the deleted rows of an insert only grow.
+type position struct {
+	rowCount, attemptIDSum, deletedRowCount uint64
+	// These are the highest versions of the inserts, and of the deletes that have removed rows. They are 0 while deletedRowCount is.
+	insertVersion, deleteVersion uint64
 }
 
-// listPrefixes returns the prefix before each of files, and after the last. It ends before a file that can store a deleted row.
-// The deleted rows of an insert only grow, so their count identifies them.
-func listPrefixes(files []*part.File, deletes *part.Deletes) []prefix {
-	const deletedRowFactor = 0x9e3779b97f4a7c15
-	ends := make([]prefix, 1, len(files)+1)
+func (p position) getPrefix() prefix {
+	if p.deletedRowCount == 0 {
+		return prefix{p.rowCount, p.attemptIDSum}
+	}
+	var encoded []byte
+	for _, value := range []uint64{p.attemptIDSum, p.deletedRowCount, p.insertVersion, p.deleteVersion} {
+		encoded = binary.LittleEndian.AppendUint64(encoded, value)
+	}
+	return prefix{p.rowCount, xxh3.Hash(encoded)}
+}
+
+// addInsert takes an insert without deleted rows.
+func (p position) addInsert(insert part.Insert) position {
+	p.rowCount, p.attemptIDSum = p.rowCount+insert.RowCount, p.attemptIDSum+insert.AttemptIDSum
+	if p.deletedRowCount > 0 {
+		p.insertVersion = max(p.insertVersion, insert.TableVersion)
+	}
+	return p
+}
+
+func (p position) addFile(file *part.File, deletes *part.Deletes) (position, error) {
+	storedCount, err := deletes.CountStoredRows(file)
+	p.rowCount, p.attemptIDSum = p.rowCount+file.RowCount(), p.attemptIDSum+file.GetAttemptIDSum()
+	if p.deletedRowCount += file.RowCount() - storedCount; p.deletedRowCount == 0 || err != nil {
+		return p, err
+	}
+	summary, err := file.Summary()
+	insertVersion, versionError := file.GetLatestInsertVersion()
+	p.insertVersion, p.deleteVersion = max(p.insertVersion, insertVersion), max(p.deleteVersion, summary.LocalDeleteVersion)
+	return p, errors.Join(err, versionError)
+}
+
+// listPositions returns the position before each of files, and after the last. It ends before a file that can store a deleted row.
+func listPositions(files []*part.File, deletes *part.Deletes) []position {
+	ends := make([]position, 1, len(files)+1)
 	for index, file := range files {
-		storedCount, err := deletes.CountStoredRows(file)
+		end, err := ends[index].addFile(file, deletes)
 		if isApplied, _ := deletes.IsApplied(file); !isApplied || err != nil { // The scan of the file reports its damage.
 			break
 		}
-		ends = append(ends, ends[index].add(file.RowCount(), file.GetAttemptIDSum()+(file.RowCount()-storedCount)*deletedRowFactor))
+		ends = append(ends, end)
 	}
 	return ends
 }

@@ -155,7 +155,7 @@ func (s *Store) buildPartition(ctx context.Context, c *cache, snapshot *part.Sna
 	if d.uncovered != nil {
 		firstIndex, fileCount := len(partition.Files)-len(d.uncovered.Files), 0
 		for ; fileCount < len(partition.Files) && (fileCount <= firstIndex || name.end.rowCount < name.start.rowCount+maximumSpanRows); fileCount++ {
-			name.end = d.ends[fileCount+1]
+			name.end = d.ends[fileCount+1].getPrefix()
 		}
 		if !isIdle && name.end.rowCount-name.start.rowCount < minimumSpanRows && fileCount-firstIndex < minimumSpanFiles {
 			return false, nil

@@ -12,8 +12,8 @@ import (
 type division struct {
 	source    *part.Partition
 	spanCount int
-	// ends is the result of listPrefixes after the deletes up to deleteVersion.
-	ends          []prefix
+	// ends is the result of listPositions after the deletes up to deleteVersion.
+	ends          []position
 	deleteVersion uint64
 	// Each of these is nil if it would have no file.
 	states, covered, uncovered *part.Partition
@@ -22,8 +22,9 @@ type division struct {
 
 // sharedFile is in both the covered and the uncovered files, because a merge has joined them. It is zero if there is none.
 type sharedFile struct {
-	file              *part.File
-	start, coveredEnd prefix
+	file       *part.File
+	start      position
+	coveredEnd prefix
 	// These have a flag for each insert.
 	isCovered, isUncovered []bool
 }
@@ -32,13 +33,13 @@ type sharedFile struct {
 func (f *sharedFile) divideInserts() bool {
 	reached := f.start
 	err := f.file.ScanInserts(func(insert part.Insert) error {
-		f.isCovered, f.isUncovered = append(f.isCovered, reached != f.coveredEnd), append(f.isUncovered, reached == f.coveredEnd)
-		if reached != f.coveredEnd {
-			reached = reached.add(insert.RowCount, insert.AttemptIDSum)
+		isCovered := reached.rowCount < f.coveredEnd.rowCount
+		if f.isCovered, f.isUncovered = append(f.isCovered, isCovered), append(f.isUncovered, !isCovered); isCovered {
+			reached = reached.addInsert(insert)
 		}
 		return nil
 	})
-	return err == nil && reached == f.coveredEnd // The scan of the file reports its damage.
+	return err == nil && reached.getPrefix() == f.coveredEnd // The scan of the file reports its damage.
 }
 
 // divide returns the division of source at the last span that ends at one of its prefixes.
@@ -55,7 +56,7 @@ func (c *chain) divide(stateTable *schema.Table, snapshot *part.Snapshot, source
 	if last.source == source && last.spanCount <= intactCount {
 		return last
 	}
-	d := &division{source: source, spanCount: intactCount, ends: listPrefixes(source.Files, snapshot.Deletes), deleteVersion: deleteVersion}
+	d := &division{source: source, spanCount: intactCount, ends: listPositions(source.Files, snapshot.Deletes), deleteVersion: deleteVersion}
 	for d.spanCount > 0 && !d.divideFiles(c.spans[d.spanCount-1].end, last) {
 		d.spanCount--
 	}
@@ -98,16 +99,16 @@ func newStatePartition(table *schema.Table, id string, files []*part.File) *part
 // divideFiles divides the source at end, if that is one of its prefixes. last is an earlier division of the same chain.
 func (d *division) divideFiles(end prefix, last *division) bool {
 	files, ends := d.source.Files, d.ends
-	index := slices.IndexFunc(ends, func(p prefix) bool { return p.rowCount >= end.rowCount })
+	index := slices.IndexFunc(ends, func(p position) bool { return p.rowCount >= end.rowCount })
 	if index < 0 {
 		return false
 	}
-	if ends[index] == end {
+	if ends[index].getPrefix() == end {
 		d.covered, d.uncovered = selectFiles(d.source, files[:index]), selectFiles(d.source, files[index:])
 		return true
 	}
 	// A file does not say to which inserts its deleted rows belonged.
-	if ends[index] != ends[index-1].add(files[index-1].RowCount(), files[index-1].GetAttemptIDSum()) {
+	if ends[index].deletedRowCount != ends[index-1].deletedRowCount {
 		return false
 	}
 	shared := sharedFile{file: files[index-1], start: ends[index-1], coveredEnd: end}

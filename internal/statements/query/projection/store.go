@@ -4,7 +4,7 @@
 // their row counts and attempt IDs add up. Two sums therefore identify a prefix of the partition, however it is divided into
 // parts. A span holds the states of the rows between two prefixes, and a chain is the spans of a partition from its start.
 // A reader uses the spans that end at a prefix of its own snapshot, and aggregates the other rows itself. So a drop, a fork or a
-// restore needs no notification: it changes the sums, and the spans no longer match. So does a delete.
+// restore needs no notification: it changes the sums, and the spans no longer match. So does a delete; see position.
 //
 // The files of a span are part files. Each can be deleted while the node is stopped.
 package projection
