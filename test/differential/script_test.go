@@ -16,6 +16,8 @@ func TestColumnChanges(t *testing.T) { compareScript(t, "column_changes.sql") }
 
 func TestAliasesAndNestedColumns(t *testing.T) { compareScript(t, "aliases_and_nested.sql") }
 
+func TestExactAnswers(t *testing.T) { compareScript(t, "exact_answers.sql") }
+
 // compareScript compares the results of a file of testdata on three shards, through a different node each time.
 func compareScript(t *testing.T, name string) {
 	engine, cluster := startReference(t), clustertest.Start(t, localcluster.Options{Shards: 3})

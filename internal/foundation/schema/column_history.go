@@ -57,10 +57,13 @@ func (t *Table) GetNameAt(c *Column, version uint64) string {
 	return c.Name
 }
 
-// FindInsertedColumn returns the column that an insert supplies under name, or nil. A former name serves until another column takes it.
+// FindInsertedColumn returns the column that an insert supplies under name, or nil. A former name serves until another column or an alias takes it.
 func (t *Table) FindInsertedColumn(name string) *Column {
 	if c := t.FindColumn(name); c != nil {
 		return c
+	}
+	if slices.ContainsFunc(t.Aliases, func(alias Alias) bool { return alias.Name == name }) {
+		return nil
 	}
 	for _, former := range slices.Backward(t.FormerNames) {
 		if former.Name == name && !slices.ContainsFunc(t.Deduplication.DroppedColumns, func(dropped Column) bool { return dropped.Name == name }) {

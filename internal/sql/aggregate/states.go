@@ -98,12 +98,13 @@ func resolveMerge(c call) (*Function, error) {
 		return nil, errcode.New(errcode.IllegalTypeOfArgument, "aggregate function %sMerge needs one argument of type AggregateFunction", c.name)
 	}
 	stored := c.types[0].State
-	// The function can omit the -If of the state, and its parameters.
+	// The function can omit the -If of the state, and the parameters that it cannot do without. A quantile has its default level.
 	merged := column.StateType{Function: c.name, Parameters: c.parameters, Arguments: stored.Arguments}
 	if strings.HasSuffix(stored.Function, "If") && !strings.HasSuffix(c.name, "If") && len(stored.Arguments) > 0 {
 		merged.Arguments = stored.Arguments[:len(stored.Arguments)-1]
 	}
-	if c.parameters == nil && strings.EqualFold(strings.TrimSuffix(c.name, "If"), strings.TrimSuffix(stored.Function, "If")) {
+	needsParameters := !merged.HasEncodingOf(stored) || strings.HasPrefix(c.name, "quantiles")
+	if c.parameters == nil && needsParameters && strings.EqualFold(strings.TrimSuffix(c.name, "If"), strings.TrimSuffix(stored.Function, "If")) {
 		merged.Parameters = stored.Parameters
 	}
 	if !merged.HasEncodingOf(stored) {

@@ -53,12 +53,20 @@ func (l *Layout) CheckNestedSizes(block *column.Block) error {
 		if siblings == nil || siblings[0] == index {
 			continue
 		}
-		first, other := block.Vectors[siblings[0]].(*column.Array).Offsets, block.Vectors[index].(*column.Array).Offsets
-		for row := range block.RowCount {
-			if firstSize, otherSize := first[row+1]-first[row], other[row+1]-other[row]; firstSize != otherSize {
-				return errcode.New(errcode.SizesOfArraysDontMatch, "the arrays %s and %s of one Nested structure have %d and %d elements in the same row",
-					l.fields[siblings[0]].Name, l.fields[index].Name, firstSize, otherSize)
-			}
+		if err := CheckEqualSizes(l.fields, block, siblings[0], index); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckEqualSizes is CheckNestedSizes for two arrays of block, which has fields.
+func CheckEqualSizes(fields []column.Field, block *column.Block, firstIndex, otherIndex int) error {
+	first, other := block.Vectors[firstIndex].(*column.Array).Offsets, block.Vectors[otherIndex].(*column.Array).Offsets
+	for row := range block.RowCount {
+		if firstSize, otherSize := first[row+1]-first[row], other[row+1]-other[row]; firstSize != otherSize {
+			return errcode.New(errcode.SizesOfArraysDontMatch, "the arrays %s and %s of one Nested structure have %d and %d elements in the same row",
+				fields[firstIndex].Name, fields[otherIndex].Name, firstSize, otherSize)
 		}
 	}
 	return nil

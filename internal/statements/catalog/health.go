@@ -8,6 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql/layout"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
 // Health describes the catalog of the whole cluster.
@@ -29,8 +30,9 @@ type Health struct {
 	// SuspendedTables names the tables whose TTL is suspended by a forced generation.
 	SuspendedTables []string
 	// LegacyTTLTables names those whose TTL is suspended because it reads a column that 7db1556 can have added.
-	LegacyTTLTables []string
-	OutdatedTables  []OutdatedTable
+	LegacyTTLTables    []string
+	OutdatedTables     []OutdatedTable
+	RefusedDefinitions []ddl.RefusedDefinition
 	// RecordsFunctionVersions is false until the upgrade is finalized. MODIFY TTL then does not end the suspension of LegacyTTLTables.
 	RecordsFunctionVersions bool
 }
@@ -75,6 +77,7 @@ func (c *Catalog) CheckHealth(ctx context.Context) Health {
 		}
 	}
 	health.RecordsFunctionVersions = c.config.FormatVersion.Get() >= clusterformat.Version4
+	health.RefusedDefinitions = c.GetState().ListRefusedDefinitions(c.config.CheckRollup)
 	for _, table := range c.GetState().ListTables() {
 		if table.IsTTLSuspended && table.Definition.TTL != "" {
 			health.SuspendedTables = append(health.SuspendedTables, table.Definition.GetQualifiedName())

@@ -84,7 +84,7 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 		return i.passToSink(block)
 	}
 	if i.table.IsRollupSource() {
-		if err := i.service.config.CheckViews(i.ctx, i.table, block); err != nil {
+		if err := i.service.config.CheckViews(i.ctx, i.table, block, i.service.config.FindTable); err != nil {
 			return err
 		}
 	}

@@ -118,7 +118,7 @@ type Config struct {
 	CheckHead     func(context.Context, manifest.GroupID) error
 	FormatVersion clusterformat.Source
 	// CheckViews fails if a materialized view of table would fail for rows. It is needed for a table with schema.Rollup.CanFail.
-	CheckViews func(ctx context.Context, table *schema.Table, rows *column.Block) error
+	CheckViews func(ctx context.Context, table *schema.Table, rows *column.Block, findTable func(uuid string) *schema.Table) error
 	// FindTable returns this node's current definition of a table, or nil. It must not block.
 	FindTable func(uuid string) *schema.Table
 	// ReadShardSize is shard.Client.ReadSize. Only a node with a Shard needs it.

@@ -67,6 +67,9 @@ type distribution struct {
 // newDistribution returns the distribution of steps over source, and the columns before a final aggregation.
 func (x *execution) newDistribution(ctx context.Context, source plan.Source, steps []plan.Step) (*distribution, []column.Field, error) {
 	d := &distribution{execution: x, fragment: fragment{Session: x.session, Source: source, Steps: steps}, data: map[string]plan.Data{}}
+	if source.OmitsRejectedInserts {
+		d.fragment.Session.Settings.ReadRejectedInserts = false
+	}
 	shardCount := x.config.Topology.GetShardCount()
 	if table := source.Table; table != nil {
 		if table.ShardCount > shardCount {
@@ -118,7 +121,7 @@ func (x *execution) distribute(ctx context.Context, source plan.Source, input *e
 	if d.fragment.Exchange = input; input == nil {
 		x.unreadDistributions = append(x.unreadDistributions, d)
 	}
-	if source.Table != nil {
+	if source.Table != nil && !source.OmitsRejectedInserts { // The other reads of the statement see other rows.
 		d.sharedReads = x.findSharedReads(source.Table.UUID)
 	}
 	x.mutex.Unlock()

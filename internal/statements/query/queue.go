@@ -77,7 +77,7 @@ func (c *queueCheck) copyReport() *insertqueue.Report {
 // newQueueCheck returns nil if the distribution needs none.
 func (d *distribution) newQueueCheck() *queueCheck {
 	source := d.fragment.Source
-	if source.Table == nil || source.Scope == plan.ThisNode || d.fragment.Exchange != nil || d.queue == nil || d.session.Settings.ReadRejectedInserts {
+	if source.Table == nil || source.Scope == plan.ThisNode || d.fragment.Exchange != nil || d.queue == nil || d.fragment.Session.Settings.ReadRejectedInserts {
 		return nil
 	}
 	if _, isSettled := d.settledTables.Load(source.Table.UUID); isSettled || slices.Contains(d.queue.awaitedTables, source.Table.UUID) {
@@ -138,7 +138,7 @@ func (e *Executor) waitForQueue(ctx context.Context, s *session, state *queueSta
 // waitForOwnQueue precedes a read of this node's replica alone, which gets no reports of other shards.
 func (d *distribution) waitForOwnQueue(ctx context.Context) error {
 	source, queue := d.fragment.Source, d.config.Queue
-	if source.Table == nil || source.Scope != plan.ThisNode || queue == nil || d.session.Settings.ReadRejectedInserts {
+	if source.Table == nil || source.Scope != plan.ThisNode || queue == nil || d.fragment.Session.Settings.ReadRejectedInserts {
 		return nil
 	}
 	table := source.Table.GetDefinition()

@@ -81,6 +81,11 @@ func (e *evaluator) evaluateStoredExpressions() {
 			e.status.Notices = append(e.status.Notices, Notice{Table: name, Description: description, Action: "After `lodestone upgrade finalize`, run " + action})
 		}
 	}
+	for _, refused := range e.catalog.RefusedDefinitions {
+		e.status.Notices = append(e.status.Notices, Notice{
+			Table: refused.Name, Description: "an earlier release has accepted this definition, whose results can be wrong: " + refused.Cause, Action: refused.Repair,
+		})
+	}
 	for _, table := range e.catalog.OutdatedTables {
 		e.status.Notices = append(e.status.Notices, Notice{
 			Table: table.Name, Description: "functions of an earlier release, which can give other values than in a query, compute " + strings.Join(table.Clauses, ", "),

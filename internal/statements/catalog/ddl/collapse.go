@@ -89,7 +89,7 @@ func (p *planner) checkCollapsing(table, previous *schema.Table) error {
 			return fmt.Errorf("column %q: %w", c.Name, err)
 		}
 	}
-	if err := cmp.Or(checkReplacing(table), checkCollapsingTTL(table, previous), markSummedColumns(table, previous)); err != nil || !table.IsCollapsing() || previous.Columns == nil {
+	if err := cmp.Or(checkReplacing(table), checkCombinedOrder(table, previous), checkCollapsingTTL(table, previous), markSummedColumns(table, previous)); err != nil || !table.IsCollapsing() || previous.Columns == nil {
 		return err
 	}
 	for _, c := range table.Columns {
@@ -100,6 +100,32 @@ func (p *planner) checkCollapsing(table, previous *schema.Table) error {
 		}
 	}
 	return nil
+}
+
+// checkCombinedOrder refuses a column that previous lacks, and whose combined value needs the order of the inserts.
+func checkCombinedOrder(table, previous *schema.Table) error {
+	for _, c := range table.Columns {
+		function := strings.ToLower(c.SimpleFunction)
+		if c.Type.State != nil {
+			function = strings.ToLower(c.Type.State.Function)
+		}
+		needsOrder := strings.HasPrefix(function, "anylast") || strings.HasPrefix(function, "last_value")
+		if needsOrder && table.IsCollapsing() && table.Replacing == nil && previous.FindColumnByID(c.ID) == nil {
+			return errcode.New(errcode.NotImplemented, "column %q: %s cannot keep the last value in %s, because inserts into different shards have no order; "+
+				"use AggregateFunction(argMax, T, DateTime64(9)), or ReplacingMergeTree(version)", c.Name, table.GetEngineFamily(), c.FormatType())
+		}
+	}
+	return nil
+}
+
+// showsSameRows reports whether the stored rows of source, which has the columns and keys of target, give a query of target those of source.
+func showsSameRows(source, target *schema.Table) bool {
+	describe := func(table *schema.Table, name string) string {
+		c, replacing := table.FindColumn(name), cmp.Or(table.Replacing, &schema.Replacing{})
+		return fmt.Sprint(c.IsSummed, c.SimpleFunction, c.ID == replacing.VersionID, c.ID == replacing.IsDeletedID)
+	}
+	return !source.IsCollapsing() || target.IsCollapsing() &&
+		!slices.ContainsFunc(ListVisibleColumns(source), func(c schema.Column) bool { return describe(source, c.Name) != describe(target, c.Name) })
 }
 
 // checkCollapsingTTL refuses a new TTL that could expire only some of the stored rows which a query combines.

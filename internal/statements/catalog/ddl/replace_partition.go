@@ -76,6 +76,9 @@ func checkReplacementSource(target, source *schema.Table) error {
 		return errcode.New(errcode.IncompatibleColumns, "the tables %s and %s have different structure", GetName(target), GetName(source))
 	case !slices.Equal(ListSortKey(target), ListSortKey(source)) || !slices.Equal(target.PartitionBy, source.PartitionBy):
 		return errcode.New(errcode.BadArguments, "the tables %s and %s differ in ORDER BY or PARTITION BY", GetName(target), GetName(source))
+	case !showsSameRows(source, target):
+		return errcode.New(errcode.NotImplemented, "table %s would get the rows of %s before its engine %s has combined them; "+
+			"copy them with INSERT ... SELECT into a table with the engine of %[1]s, and replace from that", GetName(target), GetName(source), source.GetEngineFamily())
 	case source.ShardCount > target.ShardCount:
 		return errcode.New(errcode.BadArguments, "table %s has %d shards, and the source has %d; run ALTER TABLE %[1]s ADD SHARDS", GetName(target), target.ShardCount, source.ShardCount)
 	case target.Rollups != nil || source.IsRollupTarget():

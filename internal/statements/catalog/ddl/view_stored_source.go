@@ -14,7 +14,7 @@ import (
 )
 
 // RollupChecker fails unless the rows of rollup can be derived from source exactly, and stored in target. It returns
-// the value for rollup.CanFail.
+// the value for rollup.CanFail, also beside the error for a view that an earlier release has accepted.
 type RollupChecker func(rollup schema.Rollup, source, target *schema.Table) (canFail bool, err error)
 
 // defineStoredSourceView completes a view whose source is a stored table. If the view owns target, p.change has that already.
@@ -26,6 +26,9 @@ func (p *planner) defineStoredSourceView(view *schema.Table, statement *sql.Crea
 		return errcode.New(errcode.NotImplemented, "the source of the view has %d shards and its target %d; they must be equal, so run ALTER TABLE ... ADD SHARDS for the smaller", source.ShardCount, target.ShardCount)
 	case statement.Populate && statement.To != nil:
 		return errcode.New(errcode.SyntaxError, "a view with TO cannot have POPULATE; use INSERT ... SELECT for the earlier rows")
+	case statement.Populate && source.IsCollapsing():
+		return errcode.New(errcode.NotImplemented, "POPULATE is not supported for a source with the engine %s, because it would count the rows "+
+			"before they are combined; use INSERT ... SELECT for the earlier rows", source.GetEngineFamily())
 	}
 	if view.View.OwnsTarget && statement.Columns == nil {
 		inferSimpleFunctions(statement.Select, target)
@@ -72,12 +75,18 @@ func inferSimpleFunctions(query *sql.Select, target *schema.Table) {
 // checkRollups refuses an ALTER after which a view from or to the table would not be exact.
 func (p *planner) checkRollups(altered, previous *schema.Table) error {
 	for _, rollup := range altered.Rollups {
-		source, target := p.state.FindTableByUUID(rollup.SourceUUID).Definition, altered
+		previousSource, previousTarget := p.state.FindTableByUUID(rollup.SourceUUID).Definition, p.state.FindTableByUUID(rollup.TargetUUID).Definition
+		source, target := previousSource, altered
 		if altered.IsRollupSource() {
-			source, target = altered, p.state.FindTableByUUID(rollup.TargetUUID).Definition
+			source, target = altered, previousTarget
 		}
 		view := p.state.FindTableByUUID(rollup.ViewUUID).Definition
 		canFail, err := p.CheckRollup(rollup, source, target)
+		if err != nil { // A RefusedDefinition does not block the statements that leave its cause as it is.
+			if _, previousErr := p.CheckRollup(rollup, previousSource, previousTarget); previousErr != nil && previousErr.Error() == err.Error() {
+				err = nil
+			}
+		}
 		if err == nil {
 			err = cmp.Or(p.checkSameViewColumns(view, altered, previous), p.keepDerivedRows(rollup, source, altered, previous, canFail))
 		}

@@ -10,7 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql"
 )
 
-// addAliasColumns returns columns with the ALIAS columns of table. Without a join, each use is replaced by the expression, so that
+// addAliasColumns returns columns with the ALIAS columns of table. Without a join, the steps get the expression in place of each use, so that
 // a condition on it reaches the scan. A join gets them as columns, because it gives an unmatched row the default of their type.
 func (b *binder) addAliasColumns(pipeline *Pipeline, table *scopeTable, columns []scopeColumn) ([]scopeColumn, error) {
 	if table.refusesAliases || len(table.aliases) == 0 {
@@ -26,7 +26,7 @@ func (b *binder) addAliasColumns(pipeline *Pipeline, table *scopeTable, columns 
 	values := make([]sql.Expression, len(table.aliases))
 	for index := range values {
 		var err error
-		if values[index], err = b.bindColumnValue(columns[storedCount+index]); err != nil {
+		if values[index], err = b.expandAliasColumn(columns[storedCount+index]); err != nil {
 			return nil, err
 		}
 	}
@@ -37,11 +37,44 @@ func (b *binder) addAliasColumns(pipeline *Pipeline, table *scopeTable, columns 
 	return columns, err
 }
 
-// bindColumnValue returns the identifier of a column, or the expression of an alias with its declared type.
+// bindColumnValue returns the identifier of a column. An alias has one too, so that no rule of the analyzer can depend on its expression.
 func (b *binder) bindColumnValue(found scopeColumn) (sql.Expression, error) {
 	if found.alias == nil {
 		return b.nodes.getIdentifier(found.column), nil
 	}
+	value, err := b.expandAliasColumn(found)
+	if err != nil || b.aliasColumns == nil || !isDeterministic(value) { // addRandomColumns must see a random call.
+		return value, err
+	}
+	identifier := b.aliasColumns.identifiers[found.alias]
+	if identifier == nil {
+		name := b.newName(found.name, found.alias.Type)
+		identifier = b.nodes.intern("column "+name, sql.NewIdentifier(name), b.nodes.sizes[value])
+		b.aliasColumns.identifiers[found.alias], b.aliasColumns.values[identifier] = identifier, value
+	}
+	return identifier, nil
+}
+
+// aliasColumns has the identifiers that stand for the ALIAS columns of one SELECT, until selectAnalyzer.rewrite replaces them by their values.
+type aliasColumns struct {
+	identifiers map[*schema.Column]sql.Expression
+	values      map[sql.Expression]sql.Expression
+}
+
+func newAliasColumns() *aliasColumns {
+	return &aliasColumns{identifiers: map[*schema.Column]sql.Expression{}, values: map[sql.Expression]sql.Expression{}}
+}
+
+// findValue returns the expression for which e stands, or nil. c can be nil.
+func (c *aliasColumns) findValue(e sql.Expression) sql.Expression {
+	if c == nil {
+		return nil
+	}
+	return c.values[e]
+}
+
+// expandAliasColumn returns the expression of an alias with its declared type.
+func (b *binder) expandAliasColumn(found scopeColumn) (sql.Expression, error) {
 	value, err := b.bindStoredExpression(found.alias.Expression, found.table.columns)
 	if err != nil {
 		return nil, err
@@ -54,7 +87,11 @@ func (b *binder) bindColumnValue(found scopeColumn) (sql.Expression, error) {
 }
 
 func (b *binder) internCast(value sql.Expression, t *column.Type) (sql.Expression, error) {
-	return b.internCall(sql.NewCall("CAST", value, b.nodes.getLiteral(&sql.Literal{Value: t.String()})))
+	conversion, err := b.requireCastType(newCast(value, t), t)
+	if err != nil {
+		return nil, err
+	}
+	return b.internTree(conversion)
 }
 
 var virtualColumnNames = strings.Fields("_part _part_index _part_offset _partition_id _partition_value _sample_factor _shard_num _database _table")

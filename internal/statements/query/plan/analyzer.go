@@ -51,7 +51,8 @@ type Options struct {
 	// NeedsOnlyTypes takes each dictionary and each subquery of IN as empty, so the plan must not run.
 	NeedsOnlyTypes bool
 
-	isStored bool // The keys and calls of an aggregation are those of stored states, so they stay as written.
+	isProjection bool
+	isStored     bool // The keys and calls of an aggregation are those of stored states, so they stay as written.
 }
 
 // analyzer holds the state that all SELECTs of a statement share.
@@ -269,19 +270,40 @@ func (a *analyzer) convertColumn(pipeline *Pipeline, name string, t *column.Type
 	if !cast.WidenBooleans(t, a.types[name]).Equal(t) || cast.ConvertsDateToDateTime(a.types[name], t) {
 		value = sql.NewCall("if", &sql.Literal{Value: false}, newCast(value, t), value)
 	}
-	if t.TimeZone == "" && a.types[name].TimeZone != "" { // CAST would keep that zone. CASE takes the one of its first branch.
-		zero := &sql.Literal{Value: uint64(0)}
-		value = sql.NewCall("caseWithExpression", zero, &sql.Literal{Value: uint64(1)}, newCast(zero, t), value)
+	return a.addCastColumn(pipeline, newCast(value, t), t)
+}
+
+// newCast returns the CAST of SQL. If t is a time without a zone, the result has the zone of e; see requireCastType.
+func newCast(e sql.Expression, t *column.Type) sql.Expression {
+	return sql.NewCall("CAST", e, &sql.Literal{Value: t.String()})
+}
+
+// requireCastType returns conversion, which is a cast to t, with exactly the type t. The planner must never record another type for a
+// column than that of its expression, because a step that moves to the expression is compiled with the latter.
+func (a *analyzer) requireCastType(conversion sql.Expression, t *column.Type) (sql.Expression, error) {
+	if t.Elements != nil || !t.UsesDefaultZone() {
+		return conversion, nil
 	}
-	names, err := a.addColumns(pipeline, newCast(value, t))
+	types, err := a.getTypes(conversion)
+	if err != nil || types[0].Equal(t) {
+		return conversion, err
+	}
+	// CASE has the zone of its first branch. Unlike a function of the planner, every release can compile it.
+	zero := &sql.Literal{Value: uint64(0)}
+	return newCast(sql.NewCall("caseWithExpression", zero, &sql.Literal{Value: uint64(1)}, newCast(zero, t), conversion), t), nil
+}
+
+// addCastColumn adds a column of type t to pipeline. conversion is a cast to t.
+func (a *analyzer) addCastColumn(pipeline *Pipeline, conversion sql.Expression, t *column.Type) (string, error) {
+	conversion, err := a.requireCastType(conversion, t)
+	if err != nil {
+		return "", err
+	}
+	names, err := a.addColumns(pipeline, conversion)
 	if err != nil {
 		return "", err
 	}
 	return names[0], nil
-}
-
-func newCast(e sql.Expression, t *column.Type) sql.Expression {
-	return sql.NewCall("CAST", e, &sql.Literal{Value: t.String()})
 }
 
 // analyzeSubquery plans a SELECT that is nested in another, and so can have settings of its own.
@@ -314,6 +336,8 @@ func findChangedStatementSetting(outer, inner *settings.Settings) string {
 		return "skip_unavailable_shards"
 	case inner.GetTimeZone() != outer.GetTimeZone():
 		return "session_timezone"
+	case inner.ReadRejectedInserts && !outer.ReadRejectedInserts:
+		return "read_rejected_inserts"
 	case inner.MaxRowsToRead != outer.MaxRowsToRead:
 		return "max_rows_to_read"
 	case inner.InsertDeduplicationToken != outer.InsertDeduplicationToken:

@@ -79,6 +79,8 @@ type binder struct {
 	columns    []scopeColumn // An unqualified name refers to its first column.
 	aliases    map[string]*alias
 	subqueries map[subqueryKey]subqueryResult
+	// aliasColumns is nil for a single expression, in which an ALIAS column is its value.
+	aliasColumns *aliasColumns
 	// separatesCopies says that two names of one column in a subquery must be two columns, for WITH FILL, grouping sets or rand(name).
 	separatesCopies bool
 	// activeAliases holds the aliases that are being resolved, innermost last.

@@ -8,6 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/cast"
 )
 
 // No merge combines the rows of a table that IsCollapsing, because the identity of a part counts its rows. A query
@@ -58,6 +59,11 @@ func (a *analyzer) addCollapse(pipeline *Pipeline, table *schema.Table, columns 
 		}
 		stored := table.FindColumnByID(source.ID)
 		call := AggregateCall{Function: getCollapseFunction(stored), Arguments: []string{source.Name}}
+		if stored.IsSummed && is64BitInteger(stored.Type) { // Its sum would wrap before the check below.
+			if call.Arguments, err = a.addColumns(pipeline, newCast(sql.NewIdentifier(source.Name), cast.Wide.WithNullable(stored.Type.Nullable))); err != nil {
+				return err
+			}
+		}
 		function, err := a.resolveAggregate(call)
 		if err != nil {
 			return err
@@ -72,7 +78,10 @@ func (a *analyzer) addCollapse(pipeline *Pipeline, table *schema.Table, columns 
 		if stored.IsSummed && stored.Type.Kind.IsInteger() { // A sum that does not fit is an error.
 			result = sql.NewCall("accurateCast", result, &sql.Literal{Value: stored.Type.String()})
 		}
-		step.Calls, results, valueIndexes = append(step.Calls, call), append(results, newCast(result, stored.Type)), append(valueIndexes, index)
+		if result, err = a.requireCastType(newCast(result, stored.Type), stored.Type); err != nil {
+			return err
+		}
+		step.Calls, results, valueIndexes = append(step.Calls, call), append(results, result), append(valueIndexes, index)
 		hasStates = hasStates || stored.Type.State != nil || stored.SimpleFunction != ""
 	}
 	pipeline.addStep(Step{Aggregate: step})
@@ -81,7 +90,6 @@ func (a *analyzer) addCollapse(pipeline *Pipeline, table *schema.Table, columns 
 	}
 	names, err := a.addColumns(pipeline, results...)
 	for position, name := range names {
-		a.types[name] = pipeline.Source.Columns[valueIndexes[position]].Type
 		columns[valueIndexes[position]].column, description.functions[name] = name, step.Calls[position].Function
 	}
 	description.stepCount, description.names = len(pipeline.Steps), column.MapSlice(columns, func(c scopeColumn) string { return c.column })

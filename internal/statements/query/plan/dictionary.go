@@ -123,7 +123,11 @@ func (b *binder) selectAttributes(source *dictionary, kind lookupKind, row sql.E
 		}
 		value := sql.NewCall(expr.DictionaryValue, source.set, &sql.Literal{Value: uint64(index)}, row)
 		if kind.hasDefault {
-			value = sql.NewCall("if", isMissing, newCast(defaults[position], t), value)
+			fallback, err := b.requireCastType(newCast(defaults[position], t), t)
+			if err != nil {
+				return nil, err
+			}
+			value = sql.NewCall("if", isMissing, fallback, value)
 		} else if kind.isNullable {
 			value, t = sql.NewCall("if", isMissing, &sql.Literal{}, value), t.WithNullable(true)
 		}

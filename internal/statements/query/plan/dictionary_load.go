@@ -119,7 +119,7 @@ func (a *analyzer) readSourceStates(pipeline *Pipeline) (states string, err erro
 		return "", nil
 	}
 	if source.Union == nil {
-		if source.Table == nil || source.Scope != OneReplicaPerShard || source.Table.definition.TTL != "" {
+		if source.Table == nil || source.Scope != OneReplicaPerShard || source.OmitsRejectedInserts || source.Table.definition.TTL != "" {
 			return "", nil
 		}
 		count := AggregateCall{Name: a.newName("count()", column.UInt64), Function: "count"}

@@ -67,7 +67,9 @@ func (s *selectAnalyzer) factorAggregate(call *sql.Function) (sql.Expression, er
 		return nil, err
 	}
 	factored, err := s.factorAggregate(inner.(*sql.Function))
-	if err != nil || factored == inner && types[0].Kind.IsFloat() {
+	// A product is exact either way. That of a view must be one of rows, because an insert cannot check the overflow of a total.
+	isView := s.derivation != nil || s.options.ReadsInsertedRows && !s.options.isProjection
+	if err != nil || factored == inner && (types[0].Kind.IsFloat() || isView && operator == "multiply") {
 		return call, err
 	}
 	operands := []sql.Expression{factored, constant}

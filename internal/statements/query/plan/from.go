@@ -152,6 +152,7 @@ func (b *binder) newSource(source Source, table *scopeTable, definitions []schem
 	if err := b.reserveBytes(2 * nodeBytes * len(definitions)); err != nil {
 		return nil, nil, err
 	}
+	source.OmitsRejectedInserts = b.options.Settings.ReadRejectedInserts && !b.with.settings.ReadRejectedInserts
 	var columns []scopeColumn
 	for _, definition := range definitions {
 		if definition.Hidden {

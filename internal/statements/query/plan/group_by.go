@@ -13,7 +13,7 @@ import (
 // addAggregation adds GROUP BY, the aggregate functions and HAVING.
 func (s *selectAnalyzer) addAggregation(c *clauses) error {
 	calls := findCalls(isAggregateCall, append(c.listFinalExpressions(), c.having)...)
-	if err := s.resolveGrouping(c); err != nil {
+	if err := s.resolveGrouping(c, calls != nil); err != nil {
 		return err
 	}
 	keys := s.grouping.keys

@@ -38,7 +38,7 @@ type grouping struct {
 	setName string // See Expand.
 }
 
-func (s *selectAnalyzer) resolveGrouping(c *clauses) error {
+func (s *selectAnalyzer) resolveGrouping(c *clauses, hasAggregates bool) error {
 	g := &s.grouping
 	g.keys = s.listGroupingKeys(c)
 	if c.groupingSets != nil {
@@ -46,8 +46,9 @@ func (s *selectAnalyzer) resolveGrouping(c *clauses) error {
 		slices.Reverse(g.sets)
 	} else if s.query.Subtotals != sql.NoSubtotals {
 		g.keys = removeDuplicates(g.keys)
-		// As in ClickHouse, a constant adds no subtotal.
-		g.keys = slices.DeleteFunc(g.keys, s.isFolded)
+		if hasAggregates { // As in ClickHouse, a constant then adds no subtotal.
+			g.keys = slices.DeleteFunc(g.keys, s.isFolded)
+		}
 		g.sets = listSubtotalSets(s.query.Subtotals, g.keys)
 	}
 	if len(g.sets) > maximumGroupingSets {

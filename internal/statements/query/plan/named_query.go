@@ -37,6 +37,7 @@ func (b *binder) expandNamedQuery(definition *schema.Table) (result relation, er
 	scope := &withScope{settings: b.with.settings}
 	if definition.Engine == schema.DictionaryEngine {
 		defer b.suspendTimeZone()()
+		scope.settings.ReadRejectedInserts = false
 		if scope.settings.ReadScope == settings.ReadScopeReplica { // Every node has the whole dictionary.
 			scope.settings.ReadScope = settings.ReadScopeCluster
 		}
@@ -72,12 +73,9 @@ func (a *analyzer) selectDeclaredColumns(query relation, declared []schema.Colum
 		}
 		name := available[index]
 		if !a.types[name].Equal(c.Type) || slices.Contains(result.pipeline.Output, name) {
-			names, err := a.addColumns(result.pipeline, newCast(sql.NewIdentifier(name), c.Type))
-			if err != nil {
+			var err error
+			if name, err = a.addCastColumn(result.pipeline, newCast(sql.NewIdentifier(name), c.Type), c.Type); err != nil {
 				return relation{}, fmt.Errorf("column %s: %w", sql.QuoteName(c.Name), err)
-			}
-			if name, err = a.convertColumn(result.pipeline, names[0], c.Type); err != nil { // CAST keeps a time zone.
-				return relation{}, err
 			}
 		}
 		result.names, result.pipeline.Output = append(result.names, c.Name), append(result.pipeline.Output, name)

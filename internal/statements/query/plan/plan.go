@@ -54,6 +54,8 @@ type Source struct {
 	Inserts *schema.InsertRange `cbor:",omitempty"`
 	// Projection, if not nil, can answer the first aggregation of the steps.
 	Projection *ProjectionRead `cbor:",omitempty"`
+	// OmitsRejectedInserts exempts the read from the read_rejected_inserts of its statement, as for the source of a dictionary.
+	OmitsRejectedInserts bool `cbor:"-"`
 
 	isTargetOfViews bool         // Union has the stored and the derived rows of one table.
 	collapse        *collapse    // Set if optimizePipeline may remove those steps.

@@ -211,7 +211,7 @@ func compileProjection(table *schema.Table, definition schema.Projection) (*Proj
 	}
 	query.From = &sql.TableSource{Table: sql.TableName{Database: table.Database, Name: table.Name}}
 	a := newStoredQueryAnalyzer(table)
-	a.options.ReadsInsertedRows = true
+	a.options.ReadsInsertedRows, a.options.isProjection = true, true
 	result, err := a.analyzeUnion(query, &withScope{settings: a.options.Settings})
 	if err != nil {
 		return nil, err

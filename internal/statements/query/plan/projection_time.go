@@ -1,24 +1,21 @@
 package plan
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
-	"lodestone.example/lodestone.git/internal/foundation/timezone"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/cast"
 )
 
 const (
 	hourSeconds = 3600
 	daySeconds  = 24 * hourSeconds
-	// zoneStepSeconds divides the offset of every time zone.
-	zoneStepSeconds = 900
-	// maximumZoneChanges is two for each year of DateTime.
-	maximumZoneChanges = 2 * 136
+	// severalHoursSeconds stands for the length of a period of several hours, which depends on the offsets of its day.
+	severalHoursSeconds = 900
 )
 
 // periodFunction is a function of a time that is constant within each period of a calendar.
@@ -26,21 +23,32 @@ type periodFunction struct {
 	seconds uint64 // The length of the periods. A function of the date has daySeconds, whatever its own periods are.
 	// isStart says that the result is the start of the period. isOrdered says that it never falls as the time rises.
 	isStart, isOrdered bool
+	origin             periodOrigin
 }
+
+// periodOrigin says from where a periodFunction counts its periods.
+type periodOrigin uint8
+
+const (
+	localClock periodOrigin = iota // The midnights of a time zone.
+	localDate                      // The result depends only on the date in a time zone.
+	unixEpoch                      // The periods are the same in all zones.
+)
 
 var periodFunctions = func() map[string]periodFunction {
 	functions := map[string]periodFunction{"toMinute": {seconds: 60}, "toHour": {seconds: hourSeconds}}
-	for name, seconds := range map[string]uint64{
-		"toStartOfMinute": 60, "toStartOfFiveMinutes": 300, "toStartOfTenMinutes": 600, "toStartOfFifteenMinutes": 900,
-		"toStartOfHour": hourSeconds, "toStartOfDay": daySeconds, "toDate": daySeconds,
-	} {
-		functions[name] = periodFunction{seconds: seconds, isStart: true, isOrdered: true}
+	functions["toStartOfHour"] = periodFunction{seconds: hourSeconds, isStart: true, isOrdered: true}
+	for name, seconds := range map[string]uint64{"toStartOfMinute": 60, "toStartOfFiveMinutes": 300, "toStartOfTenMinutes": 600, "toStartOfFifteenMinutes": 900} {
+		functions[name] = periodFunction{seconds: seconds, isStart: true, isOrdered: true, origin: unixEpoch}
+	}
+	for name := range strings.FieldsSeq("toStartOfDay toDate") {
+		functions[name] = periodFunction{seconds: daySeconds, isStart: true, isOrdered: true, origin: localDate}
 	}
 	for name := range strings.FieldsSeq("toYYYYMMDD toYYYYMM toYear toStartOfMonth toStartOfQuarter toStartOfYear") {
-		functions[name] = periodFunction{seconds: daySeconds, isOrdered: true}
+		functions[name] = periodFunction{seconds: daySeconds, isOrdered: true, origin: localDate}
 	}
 	for name := range strings.FieldsSeq("toMonday toStartOfWeek toQuarter toMonth toDayOfYear toDayOfMonth toDayOfWeek") {
-		functions[name] = periodFunction{seconds: daySeconds}
+		functions[name] = periodFunction{seconds: daySeconds, origin: localDate}
 	}
 	return functions
 }()
@@ -54,8 +62,7 @@ var intervalSeconds = map[string]uint64{
 type periodCall struct {
 	periodFunction
 	call *sql.Function
-	// usesColumnZone says that the periods follow the calendar of the column's time zone.
-	usesColumnZone bool
+	zone *textvalue.Zone // That of its last argument, or else that of the column.
 }
 
 func (c periodCall) applyTo(value sql.Expression) sql.Expression {
@@ -67,40 +74,78 @@ func (i *inlinedAggregation) parsePeriodCall(e sql.Expression) periodCall {
 	if !ok || len(call.Arguments) == 0 || i.getTimeKind(call.Arguments[0]) == column.KindNothing {
 		return periodCall{}
 	}
-	result, others := periodCall{periodFunction: periodFunctions[call.Name], call: call, usesColumnZone: true}, call.Arguments[1:]
+	source, _ := i.findColumn(call.Arguments[0])
+	result, others, zoneName := periodCall{periodFunction: periodFunctions[call.Name], call: call}, call.Arguments[1:], source.Type.TimeZone
 	if call.Name == "toStartOfInterval" && len(others) > 0 {
-		result.periodFunction, result.usesColumnZone = parseInterval(others[0])
-		others = others[1:]
+		result.periodFunction, others = parseInterval(others[0]), others[1:]
 	}
 	for _, argument := range others { // A time zone, or the mode of a week.
-		if _, isLiteral := argument.(*sql.Literal); !isLiteral {
+		literal, isLiteral := argument.(*sql.Literal)
+		if !isLiteral {
 			return periodCall{}
 		}
-		result.usesColumnZone = false
+		if name, isName := literal.Value.(string); isName {
+			zoneName = name
+		}
+	}
+	var err error
+	if result.zone, err = textvalue.LoadZone(zoneName); err != nil || result.seconds == 0 {
+		return periodCall{}
+	}
+	// The start of a day is a DateTime, which wraps for a Date after 2106.
+	if source.Type.Kind == column.KindDate && result.isStart && call.Name != "toDate" {
+		result.isStart, result.isOrdered = false, false
 	}
 	return result
 }
 
-// parseInterval describes toStartOfInterval. Seconds and minutes count from the epoch, and the other units follow the calendar.
-func parseInterval(e sql.Expression) (function periodFunction, followsCalendar bool) {
+// parseInterval describes toStartOfInterval.
+func parseInterval(e sql.Expression) periodFunction {
 	interval, ok := e.(*sql.Function)
 	if !ok || len(interval.Arguments) != 1 {
-		return periodFunction{}, false
+		return periodFunction{}
 	}
 	var count uint64
 	if literal, ok := interval.Arguments[0].(*sql.Literal); ok {
 		count, _ = literal.Value.(uint64)
 	}
 	seconds := intervalSeconds[interval.Name]
-	if seconds == hourSeconds && count != 1 { // These count from midnight, whatever the offset has become since then.
-		return periodFunction{seconds: zoneStepSeconds}, true
+	switch {
+	case seconds == daySeconds:
+		isStart := count == 1 && interval.Name == "toIntervalDay"
+		return periodFunction{seconds: seconds, isStart: isStart, isOrdered: isStart, origin: localDate}
+	case seconds == hourSeconds && count == 1:
+		return periodFunctions["toStartOfHour"]
+	case seconds == hourSeconds:
+		return periodFunction{seconds: severalHoursSeconds}
 	}
-	if seconds >= hourSeconds {
-		isStart := count == 1 && (seconds == hourSeconds || interval.Name == "toIntervalDay")
-		return periodFunction{seconds: seconds, isStart: isStart, isOrdered: isStart}, true
+	function := periodFunction{seconds: seconds * min(count, math.MaxUint32), isOrdered: true}
+	if function.isStart = function.seconds > 0 && hourSeconds%function.seconds == 0; function.seconds%60 == 0 {
+		function.origin = unixEpoch
 	}
-	seconds *= min(count, math.MaxUint32)
-	return periodFunction{seconds: seconds, isStart: seconds > 0 && zoneStepSeconds%seconds == 0, isOrdered: true}, false
+	return function
+}
+
+// findPhase returns the phase for which each period of c starts at a multiple of stepSeconds minus that phase, if there is one.
+// stepSeconds divides an hour.
+func (c periodCall) findPhase(stepSeconds uint64) (phaseSeconds int64, isAligned bool) {
+	switch {
+	case c.seconds%stepSeconds != 0:
+		return 0, false
+	case c.origin == unixEpoch:
+		return 0, true
+	}
+	return cast.FindClockPhase(c.zone, int64(stepSeconds))
+}
+
+// liesWithin reports whether each period of c, whose result is its start, is proven to be a part of one period of coarse.
+func (c periodCall) liesWithin(coarse periodCall) bool {
+	if c.origin == localDate {
+		return coarse.origin == localDate && c.zone.Location.String() == coarse.zone.Location.String()
+	}
+	phase, isAligned := c.findPhase(c.seconds)
+	coarsePhase, isCoarseAligned := coarse.findPhase(c.seconds)
+	return isAligned && isCoarseAligned && phase == coarsePhase
 }
 
 // findTimeKey returns the ordered key of the projection with the shortest periods of timeColumn, or of any column if that
@@ -125,67 +170,33 @@ func (m *projectionMatcher) deriveFromTimeKey(e sql.Expression) sql.Expression {
 		return nil
 	}
 	index, key := m.findTimeKey(coarse.call.Arguments[0])
-	if !key.isStart || coarse.seconds%key.seconds != 0 || key.seconds > zoneStepSeconds && (!key.usesColumnZone || !coarse.usesColumnZone) {
+	if !key.isStart || !key.liesWithin(coarse) {
 		return nil
 	}
-	// The start of the first period can be before the epoch, and a function can return another type for a Date.
 	source, _ := m.query.findColumn(coarse.call.Arguments[0])
 	epoch := newTime(0, source.Type)
-	if key.seconds == hourSeconds && !changesByWholeHours(source.Type.TimeZone) {
+	derived, firstDerived := m.applyToKey(coarse, m.useColumn(index), source.Type), m.applyToKey(coarse, key.applyTo(epoch), source.Type)
+	// The start of the first period can be before the epoch, and a function can return another type for a Date.
+	if derived == nil || firstDerived == nil || !m.isTrue(sql.NewCall("equals", coarse.applyTo(epoch), firstDerived)) {
 		return nil
 	}
-	if key.seconds > 60 && coarse.hasDateReversal(source.Type.TimeZone) {
+	if types, err := m.getTypes(coarse.applyTo(epoch), derived); err != nil || !types[0].Equal(types[1]) {
 		return nil
 	}
-	if !m.isTrue(sql.NewCall("equals", coarse.applyTo(epoch), coarse.applyTo(key.applyTo(epoch)))) {
-		return nil
-	}
-	if types, err := m.getTypes(coarse.applyTo(epoch), coarse.applyTo(key.applyTo(epoch))); err != nil || !types[0].Equal(types[1]) {
-		return nil
-	}
-	return coarse.applyTo(m.useColumn(index))
+	return derived
 }
 
-// changesByWholeHours reports whether each offset of a zone since 1970 is a whole number of hours, or the zone has only one.
-// Otherwise, the start of an hour can be on another day or in another hour.
-func changesByWholeHours(zone string) bool {
-	location, err := timezone.Load(cmp.Or(zone, "UTC"))
+// applyToKey applies coarse to the value of a key. A time first gets columnType, because the key can have another zone.
+// It returns nil for an invalid expression.
+func (m *projectionMatcher) applyToKey(coarse periodCall, value sql.Expression, columnType *column.Type) sql.Expression {
+	types, err := m.getTypes(value)
+	if err == nil && types[0].Kind == column.KindDateTime && !types[0].Equal(columnType) {
+		value, err = m.requireCastType(newCast(value, columnType), columnType)
+	}
 	if err != nil {
-		return false
+		return nil
 	}
-	isWhole, offsetCount := true, 0
-	for moment := time.Unix(0, 0).In(location); !moment.IsZero() && offsetCount < maximumZoneChanges; _, moment = moment.ZoneBounds() {
-		_, offsetSeconds := moment.Zone()
-		isWhole, offsetCount = isWhole && offsetSeconds%hourSeconds == 0, offsetCount+1
-	}
-	return isWhole || offsetCount == 1
-}
-
-// hasDateReversal reports whether the time zone of c has returned to the previous date, as America/St_Johns did at 00:01.
-func (c periodCall) hasDateReversal(columnZone string) bool {
-	zone := cmp.Or(columnZone, "UTC")
-	for _, argument := range c.call.Arguments[1:] {
-		if literal, isLiteral := argument.(*sql.Literal); isLiteral {
-			name, _ := literal.Value.(string)
-			zone = cmp.Or(name, zone)
-		}
-	}
-	location, err := timezone.Load(zone)
-	if err != nil {
-		return true
-	}
-	getDayNumber := func(moment time.Time) int64 {
-		_, offsetSeconds := moment.Zone()
-		return (moment.Unix() + int64(offsetSeconds)) / daySeconds
-	}
-	_, moment := time.Unix(0, 0).In(location).ZoneBounds()
-	for changeCount := 0; !moment.IsZero() && changeCount < maximumZoneChanges; changeCount++ {
-		if getDayNumber(moment) < getDayNumber(moment.Add(-time.Second)) {
-			return true
-		}
-		_, moment = moment.ZoneBounds()
-	}
-	return false
+	return coarse.applyTo(value)
 }
 
 func newTime(value uint64, t *column.Type) sql.Expression {
@@ -239,7 +250,7 @@ func (m *projectionMatcher) rewriteTimeBound(condition sql.Expression) (timeBoun
 		return timeBound{}, errNotInProjection
 	}
 	source, _ := m.query.findColumn(timeColumn)
-	if key.seconds >= hourSeconds && key.hasDateReversal(source.Type.TimeZone) {
+	if key.origin != unixEpoch && cast.HasDateReversal(key.zone) {
 		return timeBound{}, errNotInProjection
 	}
 	getPeriod := func(value uint64) sql.Expression { return key.applyTo(newTime(value, source.Type)) }

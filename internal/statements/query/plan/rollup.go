@@ -119,7 +119,7 @@ func (a *analyzer) analyzeView(d derivation, outer settings.Settings) (relation,
 		query.OrderBy, query.OrderByAll = nil, false
 	}
 	scope := &withScope{settings: settings.Default()}
-	scope.settings.ReadScope = outer.ReadScope
+	scope.settings.ReadScope, scope.settings.ReadRejectedInserts = outer.ReadScope, outer.ReadRejectedInserts
 	a.derivation = &d
 	defer func() { a.derivation = nil }()
 	result, err := a.analyzeUnion(query, scope)
@@ -179,11 +179,12 @@ func (a *analyzer) completeRows(view relation, target *schema.Table) error {
 				if index := slices.Index(view.names, stored.Name); index >= 0 && cast.CanWrapTime(a.types[pipeline.Output[index]], stored.Type) {
 					conversion = sql.NewCall(expr.CastWithSaturation, value, &sql.Literal{Value: stored.Type.String()})
 				}
-				names, err := a.addColumns(pipeline, conversion)
-				if err != nil {
+				if name, err = a.addCastColumn(pipeline, conversion, stored.Type); err != nil {
 					return err
 				}
-				name, a.types[names[0]] = names[0], stored.Type // CAST keeps a time zone.
+			}
+			if name, err = a.resizeNestedArray(name, &stored, view, target); err != nil {
+				return err
 			}
 			columns = append(columns, scopeColumn{table: table, name: stored.Name, column: name})
 		}
@@ -205,9 +206,13 @@ func (a *analyzer) findColumnValue(view relation, stored schema.Column, complete
 	if stored.Expression != "" {
 		return a.bindStoredExpression(stored.Expression, completed)
 	}
-	value := column.NewVector(stored.Type)
-	column.AppendDefaults(value, stored.Type, 1)
-	return a.addConstant("default", stored.Type, value), nil
+	return a.addDefaultConstant(stored.Type), nil
+}
+
+func (a *analyzer) addDefaultConstant(t *column.Type) sql.Expression {
+	value := column.NewVector(t)
+	column.AppendDefaults(value, t, 1)
+	return a.addConstant("default", t, value)
 }
 
 // compileRollup returns the projection that caches the aggregation of a view of source, or an error if it has none.

@@ -44,7 +44,7 @@ func (a *analyzer) analyzeSelect(query *sql.Select, with *withScope) (relation, 
 		return relation{}, errcode.New(errcode.TooDeepAST, "with its WITH clauses expanded, the statement has more than %d SELECTs", maximumSelectCount)
 	}
 	s := &selectAnalyzer{
-		binder: binder{analyzer: a, with: with, aliases: map[string]*alias{}, subqueries: map[subqueryKey]subqueryResult{}},
+		binder: binder{analyzer: a, with: with, aliases: map[string]*alias{}, subqueries: map[subqueryKey]subqueryResult{}, aliasColumns: newAliasColumns()},
 		query:  query, computed: map[sql.Expression]string{},
 	}
 	scopeBytes := nodeBytes * with.countItems() // Each level of nesting copies the visible WITH items.
@@ -300,6 +300,9 @@ func (s *selectAnalyzer) rewrite(e sql.Expression, clause string) (sql.Expressio
 	if replacement, ok := s.factored[e]; ok && s.isAggregated {
 		return s.rewrite(replacement, clause)
 	}
+	if value := s.aliasColumns.findValue(e); value != nil {
+		return s.rewrite(value, clause)
+	}
 	if name, ok := s.getColumnName(e); ok && s.isAggregated {
 		index := slices.IndexFunc(s.columns, func(c scopeColumn) bool { return c.column == name })
 		return nil, errcode.New(errcode.NotAnAggregate, "column %s in %s is neither in GROUP BY nor in an aggregate function",
@@ -353,7 +356,7 @@ func (s *selectAnalyzer) addMissingColumns(expressions []sql.Expression, clause 
 		if err := cmp.Or(err, s.ctx.Err()); err != nil {
 			return nil, err
 		}
-		if name, ok := s.getColumnName(result); ok {
+		if name, ok := s.getColumnName(result); ok && !(s.separatesCopies && s.aliasColumns.findValue(e) != nil) {
 			s.computed[e] = name
 		} else {
 			missing, rewritten = append(missing, e), append(rewritten, result)

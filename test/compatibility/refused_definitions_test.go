@@ -1,0 +1,71 @@
+package compatibility
+
+import (
+	"strings"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+// v0.4 has accepted these definitions. Its rows of the Nested structure have blocked every archive of their source.
+func TestRefusedDefinitionsKeepTheirRowsAndAreReported(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Shards: 2, Binary: clustertest.GetVersion4Binary(t)})
+	node := cluster.Nodes[0]
+	execute := func(statements ...string) {
+		t.Helper()
+		for _, statement := range statements {
+			node.MustExecuteWithRetries(t, client.Request{Query: statement})
+		}
+	}
+	upgrade := func(nodes []*clustertest.Node) {
+		for _, upgraded := range nodes {
+			upgraded.Command[0] = clustertest.GetBinary(t)
+			require.NoError(t, upgraded.Restart(t.Context()))
+		}
+	}
+	const selectNested = "SELECT id, a AS `n.a`, b AS `n.b` FROM events"
+	execute("CREATE TABLE events (id UInt8, at DateTime('America/New_York'), a Array(UInt8), b Array(UInt8)) ORDER BY id",
+		"CREATE TABLE users (id UInt8, cost Int64, first SimpleAggregateFunction(min, Nullable(DateTime))) ENGINE = SummingMergeTree ORDER BY id",
+		"CREATE MATERIALIZED VIEW users_view TO users AS SELECT id, count() AS cost, minIf(at, id > 0) AS first FROM events GROUP BY id",
+		"CREATE TABLE nested (id UInt8, n Nested(a UInt8, b UInt8)) ORDER BY id", "CREATE MATERIALIZED VIEW nested_view TO nested AS "+selectNested,
+		"CREATE TABLE orders (id UInt8, status SimpleAggregateFunction(anyLast, String)) ENGINE = AggregatingMergeTree ORDER BY id",
+		"CREATE TABLE versions (id UInt8, version UInt8) ENGINE = ReplacingMergeTree(version) ORDER BY id", "INSERT INTO versions VALUES (1, 1), (1, 2)",
+		"CREATE MATERIALIZED VIEW populated ENGINE = MergeTree ORDER BY id POPULATE AS SELECT id FROM versions", "INSERT INTO orders VALUES (1, 'billed')",
+		"INSERT INTO events SETTINGS insert_shard_id = 1 VALUES (1, '2027-03-01 22:30:00', [1, 2], [3])",
+		"INSERT INTO events SETTINGS insert_shard_id = 2 VALUES (2, '2027-03-01 22:30:00', [4], [5, 6])")
+	requireRows := func() {
+		t.Helper()
+		for query, expected := range map[string]string{
+			"SELECT id, cost, toDate(first) FROM users ORDER BY id": "1\t1\t2027-03-02\n2\t1\t2027-03-02",
+			"SELECT * FROM nested ORDER BY id":                      "1\t[1,2]\t[3,0]\n2\t[4,0]\t[5,6]",
+			"SELECT status FROM orders FINAL":                       "billed",
+			"SELECT count() FROM populated":                         "2",
+		} {
+			if actual := node.MustExecuteWithRetries(t, client.Request{Query: query}).Text(); actual != expected {
+				t.Errorf("%s: %q, expected %q", query, actual, expected)
+			}
+		}
+	}
+	readStatus := func() string {
+		return strings.Join(strings.Fields(clustertest.RunCommand(t, "status", "--config", cluster.ConfigPath).Stdout), " ")
+	}
+
+	upgrade(cluster.Nodes[:3])
+	requireRows() // The other shard runs the plans of this build.
+	upgrade(cluster.Nodes[3:])
+	execute("TRUNCATE TABLE events", "ALTER TABLE events ADD COLUMN note String", "ALTER TABLE users ADD COLUMN note String", "ALTER TABLE orders ADD COLUMN note String")
+	requireRows()
+	require.Contains(t, readStatus(), "default.users_view MODIFY QUERY", "minOrNullIf", "default.nested_view MODIFY QUERY", "default.orders", "argMax", "default.populated")
+
+	execute("ALTER TABLE users_view MODIFY QUERY SELECT id, count() AS cost, minOrNullIf(at, id > 0) AS first FROM events GROUP BY id",
+		"ALTER TABLE nested_view MODIFY QUERY "+selectNested)
+	requireRows()
+	execute("DROP TABLE orders", "DROP VIEW populated")
+	if status := readStatus(); strings.Contains(status, "an earlier release has accepted") {
+		t.Errorf("the status after the repairs: %s", status)
+	}
+}

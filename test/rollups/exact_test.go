@@ -1,0 +1,88 @@
+package rollups
+
+import (
+	"fmt"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+)
+
+func TestShortcutsChangeNoAnswer(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{})
+	node := cluster.Nodes[0]
+
+	t.Run("the default of a target reads the zone of its column", func(t *testing.T) {
+		runAll(t, node, "CREATE TABLE local_times (at DateTime('America/New_York')) ORDER BY at", "CREATE TABLE times (at DateTime, day Date DEFAULT toDate(at)) ORDER BY at",
+			"CREATE MATERIALIZED VIEW times_view TO times AS SELECT at FROM local_times", "INSERT INTO local_times VALUES ('2027-03-01 22:30:00')")
+		expectResult(t, node, "SELECT * FROM times", "2027-03-02 03:30:00 2027-03-02")
+	})
+
+	t.Run("an insert checks the sizes of a view's Nested arrays", func(t *testing.T) {
+		runAll(t, node, "CREATE TABLE arrays (a Array(UInt8), b Array(UInt8)) ORDER BY ()", "CREATE TABLE nested (n Nested(a UInt16, b UInt8)) ORDER BY ()",
+			"CREATE MATERIALIZED VIEW nested_view TO nested AS SELECT a AS `n.a`, b AS `n.b` FROM arrays", "INSERT INTO arrays VALUES ([1, 2], [3, 4])")
+		expectErrors(t, node, map[string]string{"INSERT INTO arrays VALUES ([1, 2], [3])": "have 2 and 1 elements"})
+		runQuery(t, node, "TRUNCATE TABLE arrays")
+		expectResult(t, node, "SELECT * FROM nested", "[1,2] [3,4]")
+	})
+
+	t.Run("a sum of 64 bits does not wrap", func(t *testing.T) {
+		runAll(t, node, "CREATE TABLE sums (k UInt8, signed Int64, unsigned Nullable(UInt64)) ENGINE = SummingMergeTree ORDER BY k",
+			"INSERT INTO sums VALUES (1, 9223372036854775807, NULL), (1, 1, NULL), (2, 0, 18446744073709551615), (2, 0, 1), (4, -9223372036854775808, NULL), (4, -1, NULL)",
+			"INSERT INTO sums VALUES (3, 9223372036854775807, 18446744073709551614), (3, 1, 1), (3, -1, NULL)")
+		expectErrors(t, node, map[string]string{
+			"SELECT signed FROM sums WHERE k = 1": "Int64", "SELECT unsigned FROM sums WHERE k = 2": "UInt64", "SELECT signed FROM sums WHERE k = 4": "Int64",
+		})
+		expectResult(t, node, "SELECT * FROM sums WHERE k = 3", "3 9223372036854775807 18446744073709551615")
+	})
+
+	t.Run("a replacement shows the rows of its source", func(t *testing.T) {
+		for name, engine := range map[string]string{
+			"plain": "MergeTree", "latest": "ReplacingMergeTree(version)", "latest_copy": "ReplacingMergeTree(version)", "highest": "ReplacingMergeTree(cost)",
+			"costs": "SummingMergeTree(cost)", "totals": "SummingMergeTree",
+		} {
+			runAll(t, node, fmt.Sprintf("CREATE TABLE %s (id UInt32, version UInt32, cost Int64) ENGINE = %s ORDER BY id", name, engine),
+				"INSERT INTO "+name+" VALUES (1, 1, 30), (1, 2, 20)")
+		}
+		const expected = "before its engine"
+		expectErrors(t, node, map[string]string{
+			"ALTER TABLE plain REPLACE PARTITION tuple() FROM latest": expected, "ALTER TABLE plain REPLACE PARTITION tuple() FROM costs": expected,
+			"ALTER TABLE highest REPLACE PARTITION tuple() FROM latest": expected, "ALTER TABLE totals REPLACE PARTITION tuple() FROM costs": expected,
+		})
+		runAll(t, node, "INSERT INTO latest VALUES (1, 3, 10)", "ALTER TABLE latest_copy REPLACE PARTITION tuple() FROM latest", "ALTER TABLE totals REPLACE PARTITION tuple() FROM plain")
+		expectResult(t, node, "SELECT (SELECT cost FROM latest_copy), (SELECT cost FROM totals)", "10 50")
+	})
+
+	t.Run("an alias takes the former name of a column", func(t *testing.T) {
+		runAll(t, node, "CREATE TABLE renamed (id UInt8, cost UInt32) ORDER BY id", "ALTER TABLE renamed RENAME COLUMN cost TO micros",
+			"INSERT INTO renamed (id, cost) VALUES (1, 5)", "ALTER TABLE renamed ADD COLUMN cost Float64 ALIAS micros / 1000000")
+		expectErrors(t, node, map[string]string{"INSERT INTO renamed (id, cost) VALUES (2, 7)": `no column "cost"`})
+		runQuery(t, node, `INSERT INTO renamed FORMAT JSONEachRow {"id": 3, "cost": 7}`)
+		expectResult(t, node, "SELECT id, micros FROM renamed ORDER BY id", "1 5, 3 0")
+	})
+
+	// The stopped replica sees none of the states between two that have equally many deleted rows.
+	t.Run("a projection follows other deleted rows", func(t *testing.T) {
+		stopped := cluster.Nodes[2]
+		buildLoad := func(name string) []string {
+			return []string{"ALTER TABLE orders DROP PARTITION tuple()", "ALTER TABLE orders ATTACH BACKUP '" + name + "' SETTINGS allow_deleted_rows = 1"}
+		}
+		runAll(t, node, "CREATE TABLE orders (id UInt8, PROJECTION p (SELECT sum(id))) ORDER BY id", "INSERT INTO orders VALUES (1), (2), (4)", "ALTER TABLE orders FREEZE WITH NAME 'all'",
+			"DELETE FROM orders WHERE id = 1 SETTINGS mutations_sync = 2", "ALTER TABLE orders FREEZE WITH NAME 'first'")
+		for _, step := range []struct {
+			statements  []string
+			expectedSum string
+		}{
+			{append(buildLoad("all"), "DELETE FROM orders WHERE id = 2 SETTINGS mutations_sync = 1", "ALTER TABLE orders FREEZE WITH NAME 'second'"), "5"},
+			{buildLoad("first"), "6"},
+			{buildLoad("second"), "5"},
+		} {
+			runQuery(t, node, "ALTER TABLE orders MATERIALIZE PROJECTION p SETTINGS mutations_sync = 2")
+			stopped.Kill()
+			runAll(t, node, step.statements...)
+			clustertest.StartNodes(t, stopped)
+			runAll(t, stopped, "DELETE FROM orders WHERE id = 0 SETTINGS mutations_sync = 2", "ALTER TABLE orders MATERIALIZE PROJECTION p SETTINGS mutations_sync = 2")
+			expectResult(t, stopped, "SELECT sum(id) FROM orders SETTINGS read_scope = 'replica', force_optimize_projection = 1", step.expectedSum)
+		}
+	})
+}
