@@ -99,7 +99,7 @@ func (r *runner) recordUnfilteredReplay(insert heldInsert) {
 
 // checkFinalDeletes deletes one more user, waits until every delete and expiry is done, and reads the whole table through each node.
 func (r *runner) checkFinalDeletes(ctx context.Context) error {
-	if r.upgrade != nil {
+	if r.options.IsFromVersion3 {
 		return nil
 	}
 	if r.hasDeletes() {

@@ -57,7 +57,7 @@ func RunLocal(ctx context.Context, clusterOptions localcluster.Options, options 
 		return nil, err
 	}
 	clusterOptions.Configure = func(cluster *config.Config) {
-		if cluster.Limits.MemoryMiB = 512; options.PreviousBinary == "" { // That release stops at the key.
+		if cluster.Limits.MemoryMiB = 512; !options.IsFromVersion3 { // That release stops at the key.
 			cluster.BackupDestinations = []config.BackupDestination{{Name: backupDestination, Directory: backupDirectory}}
 		}
 	}

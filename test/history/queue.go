@@ -76,7 +76,7 @@ func (c *localCluster) checkQueueOfLastShard(ctx context.Context) error {
 
 // readRejected follows a read of the whole table, which has waited for the deliveries.
 func (r *runner) readRejected(ctx context.Context, source *table) error {
-	if r.upgrade != nil { // The previous release has created the table, without a queue.
+	if r.options.IsFromVersion3 { // That release has created the table, without a queue.
 		return nil
 	}
 	return r.waitUntil(ctx, func() error {

@@ -34,6 +34,8 @@ type Options struct {
 	WriterCount    int
 	// PreviousBinary, if not empty, is the executable on which a local cluster starts. A rolling upgrade then replaces the rounds.
 	PreviousBinary string
+	// IsFromVersion3 says that PreviousBinary is v0.3, so the clients use no feature of format 4.
+	IsFromVersion3 bool
 	// RecoveryTimeout bounds each wait for a cluster without faults. It only ends a failing run. Default 2 minutes.
 	RecoveryTimeout time.Duration
 	Log             func(line string)

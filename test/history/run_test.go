@@ -53,9 +53,24 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 }
 
 func TestRollingUpgradeKeepsPromises(t *testing.T) {
+	t.Run("from v0.3", func(t *testing.T) {
+		checkRollingUpgrade(t, Options{PreviousBinary: clustertest.GetReleasedBinary(t), IsFromVersion3: true})
+	})
+	t.Run("from v0.4", func(t *testing.T) {
+		counts := checkRollingUpgrade(t, Options{PreviousBinary: clustertest.GetVersion4Binary(t)})
+		for _, event := range []string{"final: offsets", "final: Kafka batches", "final: view batches", "final: deleted rows"} {
+			if counts[event] == 0 {
+				t.Errorf("the run has no event %q", event)
+			}
+		}
+	})
+}
+
+func checkRollingUpgrade(t *testing.T, options Options) (eventCounts map[string]int) {
+	options.Seed, options.WriterCount, options.Log = 1, 3, func(line string) { t.Log(line) }
 	report, err := RunLocal(t.Context(),
 		localcluster.Options{Binary: clustertest.GetBinary(t), Directory: t.TempDir(), Shards: 2, Restore: config.RestoreAuto, NodeCores: 2},
-		Options{Seed: 1, PreviousBinary: clustertest.GetReleasedBinary(t), WriterCount: 3, Log: func(line string) { t.Log(line) }})
+		options)
 	require.NoError(t, err)
 	t.Log(report)
 	if len(report.Violations) > 0 {
@@ -65,4 +80,5 @@ func TestRollingUpgradeKeepsPromises(t *testing.T) {
 	if counts := report.CountEvents(); counts["final: rows"] == 0 || counts["fault: upgrade"] != 18 || counts["fault: roll back"] != 9 {
 		t.Errorf("the run has %d final rows, %d upgrades and %d rollbacks, expected some rows, 18 and 9", counts["final: rows"], counts["fault: upgrade"], counts["fault: roll back"])
 	}
+	return report.CountEvents()
 }

@@ -93,7 +93,7 @@ func (p *producer) drawRange(random *rand.Rand, maxOffsetCount uint64) (sent Off
 
 // hasStreams is false where no operator restores their table, or a node can lack them.
 func (r *runner) hasStreams() bool {
-	return r.cluster.Restore == config.RestoreAuto && r.upgrade == nil
+	return r.cluster.Restore == config.RestoreAuto && !r.options.IsFromVersion3
 }
 
 func (r *runner) getStreamTable() string { return r.database + "." + streamTableName }

@@ -48,7 +48,7 @@ func (r *runner) hasViews() bool { return r.hasStreams() }
 // listRollupDefinitions leaves the first permanent table without a projection.
 func (r *runner) listRollupDefinitions() (statements []string) {
 	for index, source := range r.tables {
-		if index > 0 && r.upgrade == nil {
+		if index > 0 && !r.options.IsFromVersion3 {
 			statements = append(statements, "ALTER TABLE "+source.name+" ADD PROJECTION IF NOT EXISTS "+projectionDefinition)
 		}
 	}

@@ -35,6 +35,7 @@ var (
 
 	binary         = flag.String("binary", "", "lodestone executable of the local cluster (default: build it)")
 	previousBinary = flag.String("upgrade-from", "", "executable of the previous release; check a rolling upgrade from it, with faults for -duration while the builds are mixed")
+	isFromVersion3 = flag.Bool("from-version-3", false, "the executable of -upgrade-from is v0.3")
 	shardCount     = flag.Int("shards", 2, "shards of the local cluster")
 	basePort       = flag.Int("base-port", 0, "first port of the local cluster and its proxies (default: free ports)")
 	disasterFilter = flag.String("disasters", "", "inject only the disasters whose name contains this text")
@@ -75,7 +76,7 @@ func runCheck(ctx context.Context) (_ *history.Report, err error) {
 	}
 	fmt.Printf("seed %d, directory %s\n", *seed, *directory)
 	options := history.Options{Seed: *seed, Duration: *duration, FaultInterval: *faultInterval, WriterCount: *writerCount,
-		RoundDuration: *roundDuration, DisasterFilter: *disasterFilter, PreviousBinary: *previousBinary, RecoveryTimeout: *recoveryTimeout, Log: func(line string) { fmt.Println(line) }}
+		RoundDuration: *roundDuration, DisasterFilter: *disasterFilter, PreviousBinary: *previousBinary, IsFromVersion3: *isFromVersion3, RecoveryTimeout: *recoveryTimeout, Log: func(line string) { fmt.Println(line) }}
 	if *configPath != "" {
 		return checkRemoteCluster(ctx, options)
 	}
