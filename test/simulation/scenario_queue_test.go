@@ -29,9 +29,9 @@ func TestQueueSchedules(t *testing.T) {
 		[]string{"queued insert", "delivery", "duplicate delivery", "rejected insert", "complete read", "repeated read", "fork", "drop", "void"})
 }
 
-// With these seeds, a void of a queued part is requested while the entry that dequeues it is in flight.
+// With these seeds, a void of a queued part is requested while the entry that dequeues it is in flight. With the last, that entry was withdrawn.
 func TestRegressionQueueSchedules(t *testing.T) {
-	for _, seed := range []uint64{3300321344, 3300321757} {
+	for _, seed := range []uint64{3300321344, 3300321757, 4100013300} {
 		w := newQueueSchedule(seed)
 		if w.profile.name != "queue and lost rows" {
 			t.Fatalf("seed %d selects the profile %q, expected that of its violation", seed, w.profile.name)
@@ -47,6 +47,7 @@ var queueScenarios = []scenario{
 	{name: "drop-of-queued-insert", shardCount: 2, run: runDropOfQueuedInsert},
 	{name: "read-during-delivery", shardCount: 2, run: runReadDuringDelivery},
 	{name: "dequeue-after-fork", shardCount: 2, run: runDequeueAfterFork},
+	{name: "void-after-withdrawn-dequeue", shardCount: 2, destroysRows: true, run: runVoidAfterWithdrawnDequeue},
 	{name: "queued-conflict", shardCount: 2, run: runQueuedConflict},
 }
 
@@ -63,6 +64,9 @@ var queueMutations = []mutation{
 	{"queue-barrier", "read-during-delivery", lacksQueued, []edit{{queueReadsPath, "backlog.OldestIndex <= barrier.Index", "false"}}},
 	{"queue-delivery-report", "read-during-delivery", lacksQueued, []edit{{queueReadsPath, ".Compare(delivery.Position) < 0", ".Compare(delivery.Position) < -1"}}},
 	{"queue-fork", "dequeue-after-fork", "removes the undelivered", []edit{{"protocol/insertqueue/delivery.go", "return state.Contains(plannedAt) && ", "return "}}},
+	{"withdrawn-dequeue-blocks-no-void", "void-after-withdrawn-dequeue", "until the missing parts are voided", []edit{{
+		"protocol/replication/proposals.go", "p.dequeueIndex = min(p.dequeueIndex, p.tip.Position.Index)", "",
+	}}},
 	{"queue-rejected-id", "queued-conflict", "conflict with each other", []edit{{"protocol/replay/delivery.go", "block.ID, block.ContentHash, ", "block.ID, 0, "}}},
 }
 
@@ -145,6 +149,37 @@ func runDequeueAfterFork(s *script, r1, r2, r3 *node) {
 	s.call(late)
 	s.runFor(deliveryTime)
 	deliveries.release()
+}
+
+// An outage of the registry withdraws the entries that dequeue a part, which is then lost. No further entry follows.
+func runVoidAfterWithdrawnDequeue(s *script, r1, r2, r3 *node) {
+	var dequeue *replication.Dequeue
+	removals := s.holdMatching(func(next step) bool {
+		if next.kind != requestStep || next.request.Dequeue == nil || dequeue != nil {
+			return false
+		}
+		dequeue = next.request.Dequeue
+		return true
+	})
+	s.enqueue(s.createInsertForHome("3"))
+	s.waitForStep(removals)
+	s.waitForSync(r1, r2, r3)
+	s.holdDeliveries()
+	queuedKey := r1.listPartFiles()[0].records[0].key
+	for _, n := range s.nodes {
+		s.registry.downUntil[n.replica] = s.now + time.Hour
+	}
+	s.startAttempt(s.createInsertInto("2")) // Its entry occupies the writer, so the others stay in the process.
+	s.runFor(deliveryTime)
+	for range 2 {
+		r1.submit(&replication.Request{Dequeue: dequeue}, ignoreReply)
+	}
+	s.waitFor("the registry is unreachable", func() bool { return !r1.acceptsWrites() })
+	clear(s.registry.downUntil[:])
+	s.waitForLeader(r1)
+	s.waitForSync(r1, r2, r3)
+	destroyRows(queuedKey, r1, r2, r3)
+	s.voidMissing()
 }
 
 func runQueuedConflict(s *script, _, _, _ *node) {

@@ -208,7 +208,8 @@ func (g *Group) expireRequests() {
 	g.failWaiters("no quorum holds the entry and its rows after "+waiterTimeout.String(), false, func(w waiter) bool { return now >= w.deadline && w.index <= p.sentIndex })
 }
 
-// discardQueued withdraws the entries that have not left this process.
+// discardQueued withdraws the entries that have not left this process. No index of a proposal stays above the tip, because
+// an idle log would never reach it.
 func (g *Group) discardQueued() {
 	p := &g.leadership.proposals
 	if len(p.queue) == 0 {
@@ -220,6 +221,7 @@ func (g *Group) discardQueued() {
 	l.tickets.WithdrawProposals(p.queue)
 	p.queue = nil
 	l.merges.lastIndex, l.table.lastIndex = min(l.merges.lastIndex, p.tip.Position.Index), min(l.table.lastIndex, p.tip.Position.Index)
+	p.dequeueIndex = min(p.dequeueIndex, p.tip.Position.Index)
 }
 
 // failWaiters ends the selected requests. One is refused only if no append of its entry can have succeeded.
