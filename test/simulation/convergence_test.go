@@ -152,7 +152,8 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 	}
 	// Two verified replicas, or an untouched registry at etcd's present term, make up for one damaged disk. One that was never written proves nothing.
 	image := g.readImage()
-	hasProof := stateCounts[replication.Verified] >= 2 || g.registry.damage == registryDamage{} && !errors.Is(image.Problem, registry.ErrMissing) && !image.MayBeRolledBack
+	hasProof := stateCounts[replication.Verified] >= 2 || g.registry.damage == registryDamage{} && !errors.Is(image.Problem, registry.ErrMissing) && !image.MayBeRolledBack &&
+		!g.resemblesClone(image)
 	// A replica that has never joined its new table is recovering without any disk fault.
 	hasDamagedDisk := damaged != 0 && (g.diskFaultCount > 0 || stateCounts[replication.Recovering] > 0)
 	// An erased disk that has caught up with a deposed leader is intact, but the newest journal can name its predecessor.
@@ -166,6 +167,24 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 	// Every disk can lack a committed epoch only if both of its holders are damaged.
 	command.AdoptRegistry = damaged.Len() >= 2 && g.diskFaultCount > 0
 	return g.chooseForcedBranch(command)
+}
+
+// resemblesClone reports whether image has only epoch starts after the epochs of the journals, and lacks the last entries of two journals.
+// docs/protocol.md says that such a registry counts as wiped.
+func (g *group) resemblesClone(image *registry.Image) bool {
+	state, err := image.GetManifest()
+	if err != nil {
+		return false
+	}
+	lackedCount, newestEpoch := 0, manifest.Epoch(0)
+	for _, n := range g.nodes {
+		last := n.machine.GetVoteReport().Last
+		if newestEpoch = max(newestEpoch, last.Epoch); !state.Contains(last) {
+			lackedCount++
+		}
+	}
+	isLaterCommit := func(entry *manifest.Entry) bool { return entry.Position.Epoch > newestEpoch && entry.EpochStart == nil }
+	return lackedCount >= 2 && state.Head.Position.Epoch > newestEpoch && !slices.ContainsFunc(image.Entries, isLaterCommit)
 }
 
 // findReplacedDisks returns the replicas that the group waits for, and for which the newest journal names another disk.

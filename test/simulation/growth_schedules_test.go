@@ -29,3 +29,11 @@ func newGrowthSchedule(seed uint64) *world {
 func TestGrowthSchedules(t *testing.T) {
 	runSchedules(t, newGrowthSchedule, max(*scheduleCount/5, 1), requiredGrowthOccurrences)
 }
+
+// A second forced epoch reaches only the registry, and a replica returns on an old disk. The operator must assume that replica lost.
+func TestRegressionGrowthSchedule(t *testing.T) {
+	const seed = 3401141772
+	if failure := newGrowthSchedule(seed).run(); failure != "" {
+		t.Errorf("violation with seed %d: %s", uint64(seed), failure)
+	}
+}

@@ -25,6 +25,7 @@ var forcedScenarios = []scenario{
 	{name: "masked-candidate-is-ahead-of-registry", isUnstarted: true, run: runMaskedCandidateIsAheadOfRegistry},
 	{name: "forced-journal-beside-two-new-disks", isUnstarted: true, run: runForcedJournalBesideTwoNewDisks},
 	{name: "forced-journal-without-inserts-returns", isUnstarted: true, run: runForcedJournalWithoutInsertsReturns},
+	{name: "interrupted-second-fork-beside-old-disk", run: runInterruptedSecondForkBesideOldDisk},
 	{name: "wipe-before-fork-is-applied", run: runWipeBeforeForkIsApplied},
 	{name: "crash-after-snapshot-of-uncommitted-fork", run: runCrashAfterSnapshotOfUncommittedFork},
 	{name: "leaderless-group-has-higher-generation", hasVoters: true, run: runLeaderlessGroupHasHigherGeneration},
@@ -250,6 +251,41 @@ func runWipeBeforeForkIsApplied(s *script, r1, r2, r3 *node) {
 	s.checkNoLeader()
 	if waitingFor := r1.machine.GetStatus().WaitingFor; waitingFor != expectedLost {
 		s.fail("r1 waits for %v, expected only r3", replication.ListNames(names, waitingFor))
+	}
+}
+
+// The second forced epoch reaches only the registry, which then lacks the journals of r1 and r3, as that of a clone does.
+// It proves nothing about the old disk of r1, so the group waits for the flag that its status names.
+func runInterruptedSecondForkBesideOldDisk(s *script, r1, r2, r3 *node) {
+	s.saveNew("3")
+	s.waitForMerges(r1, r2, r3)
+	r2.crash()
+	s.saveNew("3")
+	s.waitForMerges(r1, r3)
+	oldCopy := r1.disk.copyAsOld()
+	s.forkAt(r2, r1, r3)
+	s.waitForMerges(r2, r1)
+	r2.crash()
+	r3.start()
+	s.elect(r1, r3)
+	s.saveNew("2")
+	s.waitForMerges(r1, r3)
+	r3.crash()
+	s.restartWithDisk(r1, newDisk())
+	s.wipeRegistry("")
+	r2.start()
+	s.setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r3.replica)}, r2)
+	campaigns, publication := s.holdCampaigns(r1), s.holdPublication(r2)
+	s.waitForStep(publication)
+	r2.crash()
+	publication.release()
+	s.waitFor("the registry has the epoch start", func() bool { return s.readImage().Problem == nil })
+	campaigns.stop()
+	s.stopWithDisk(r1, oldCopy)
+	s.startNodes()
+	s.checkNoLeader()
+	if status := r3.machine.GetStatus(); status.WaitingFor != manifest.ReplicaSet(0).With(r1.replica) {
+		s.fail("r3 has the status %q, expected it to wait for r1", status.Reason)
 	}
 }
 
