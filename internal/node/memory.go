@@ -52,6 +52,7 @@ func computeDefaultMemoryMiB(machineMiB int, nodes []config.Node, nodeName strin
 // memoryBudget divides limits.memory_mib.
 type memoryBudget struct {
 	queryBytes, ingestBytes, partCacheBytes, mergeBytes, journalCacheBytes int64
+	conditionBytes                                                         int64 // Of unfinished deletes.
 	writeCacheBytes                                                        int64 // Outside the Go heap.
 	// runtimeBytes is the soft limit of the Go runtime. The rest is left for the write cache, the executable and sockets.
 	runtimeBytes int64
@@ -67,6 +68,7 @@ func divideMemory(totalMiB int) memoryBudget {
 		ingestBytes:       totalBytes / 8, // Inserts wait above this, and are refused at twice as much.
 		partCacheBytes:    totalBytes / 10,
 		mergeBytes:        totalBytes / 4,
+		conditionBytes:    totalBytes / 8,
 		journalCacheBytes: totalBytes / 16, // Without cgo, Pebble allocates it on the heap of the Go runtime.
 		runtimeBytes:      totalBytes/8*7 - writeCacheBytes,
 		writeCacheBytes:   writeCacheBytes,

@@ -214,16 +214,17 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	n.host, err = replica.Open(replica.Config{
 		Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory, FS: filesystem, WriteCache: writeCache,
 		Etcd: etcd, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards,
-		PartCache:           partCache,
-		JournalCacheBytes:   budget.journalCacheBytes,
-		MergeMemoryBytes:    budget.mergeBytes,
-		Limits:              limits,
-		DelayedExpiries:     delayedExpiries,
-		ManualRestore:       cluster.Restore == config.RestoreManual,
-		FetchBytesPerSecond: int64(cluster.Limits.FetchMiBPerSecond) << 20,
-		CompileDelete:       deletes.Compile,
-		CompileTable:        func(table *schema.Table) (replica.TableLayout, error) { return layout.Get(table) },
-		Logger:              n.Logger, Metrics: prometheus.DefaultRegisterer, OnFatalError: n.reportFailure,
+		PartCache:            partCache,
+		JournalCacheBytes:    budget.journalCacheBytes,
+		MergeMemoryBytes:     budget.mergeBytes,
+		ConditionMemoryBytes: budget.conditionBytes,
+		Limits:               limits,
+		DelayedExpiries:      delayedExpiries,
+		ManualRestore:        cluster.Restore == config.RestoreManual,
+		FetchBytesPerSecond:  int64(cluster.Limits.FetchMiBPerSecond) << 20,
+		CompileDelete:        deletes.Compile,
+		CompileTable:         func(table *schema.Table) (replica.TableLayout, error) { return layout.Get(table) },
+		Logger:               n.Logger, Metrics: prometheus.DefaultRegisterer, OnFatalError: n.reportFailure,
 	})
 	if err != nil {
 		return err

@@ -127,6 +127,7 @@ func (g *group) copyRows(ctx context.Context, output io.Writer, file *part.File,
 	}
 	worker := scheduler.Default.NewTask(scheduler.Merge, time.Now()).NewWorker()
 	defer worker.Release()
+	options.ReportFailedDefault = g.reportFailedDefault
 	options.Defaults, options.Shard, options.Compression, options.Budget = layout, g.id.Shard, g.host.config.MergeCompression, g.host.merges.memory
 	options.Throttle = func(int) error { reportProgress(); return worker.Acquire(ctx) }
 	if options.ReadBack == nil {

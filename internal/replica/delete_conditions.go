@@ -54,7 +54,8 @@ type conditionCache struct {
 
 // compiledCondition takes rows with the column types of one fenceVersion.
 type compiledCondition struct {
-	part.RowCondition
+	condition    part.RowCondition // Nil if it did not fit the budget.
+	sizeBytes    int64
 	fenceVersion uint64
 }
 
@@ -69,8 +70,11 @@ func (h *Host) handleCondition(ctx context.Context, request *conditionRequest) (
 		return nil, err
 	}
 	content = new([]byte)
-	return content, g.tasks.run(ctx, func(context.Context) (err error) {
+	return content, g.tasks.run(ctx, func(ctx context.Context) (err error) {
 		if request.Content != nil {
+			if err := h.waitForConditionMemory(ctx, int64(len(request.Content))); err != nil {
+				return err
+			}
 			return g.conditions.files.Write(request.Content)
 		}
 		*content, err = g.conditions.files.Read(request.ID)
@@ -92,11 +96,23 @@ func (h *Host) StoreCondition(ctx context.Context, table *schema.Table, content 
 				results <- err
 			}()
 		}
-		first, second := <-results, <-results
-		if err := cmp.Or(first, second); err != nil && (first != nil && second != nil || <-results != nil) {
-			return errcode.New(errcode.TableIsReadOnly, "nothing was deleted, because fewer than two replicas of shard %d have stored the condition: %v", index+1, err)
+		var failures []error
+		for storedCount := 0; storedCount < 2 && len(failures) < 2; {
+			if err := <-results; err == nil {
+				storedCount++
+			} else if errcode.Is(err, errcode.TooManyParts) { // It names the cause better than an absent node does.
+				failures = slices.Insert(failures, 0, err)
+			} else {
+				failures = append(failures, err)
+			}
 		}
-		return nil
+		switch {
+		case len(failures) < 2:
+			return nil
+		case errcode.Is(failures[0], errcode.TooManyParts):
+			return fmt.Errorf("nothing was deleted: %w", failures[0])
+		}
+		return errcode.New(errcode.TableIsReadOnly, "nothing was deleted, because fewer than two replicas of shard %d have stored the condition: %v", index+1, failures[0])
 	})
 	return conditionstore.ComputeID(content), cmp.Or(errs...)
 }
@@ -135,7 +151,7 @@ func (g *group) createSelectedDeletes(table *schema.Table, isSelected func(schem
 			case err != nil:
 				return nil, errcode.New(errcode.AllReplicasAreStale, "replica %s lacks the condition of the delete at version %d: %w", g.host.node.Name, d.Version, err)
 			default:
-				deletes = append(deletes, part.Delete{StartVersion: deletion.GetStartVersion(d, summary.PartitionID), EndVersion: deletion.GetEndVersion(d), Condition: condition})
+				deletes = append(deletes, g.createFileDelete(table, d, summary.PartitionID, condition))
 			}
 		}
 		return deletes, result
@@ -153,38 +169,76 @@ func (g *group) createSelectedDeletes(table *schema.Table, isSelected func(schem
 	return deletes
 }
 
+// createFileDelete takes the result of loadCondition.
+func (g *group) createFileDelete(table *schema.Table, d schema.Delete, partitionID string, condition part.RowCondition) part.Delete {
+	result := part.Delete{StartVersion: deletion.GetStartVersion(d, partitionID), EndVersion: deletion.GetEndVersion(d), Condition: condition}
+	if d.Expiry == nil { // expireParts reports the rows for which a TTL fails, for as long as it does.
+		result.ReportFailedRow = func(row part.FailedRow) { g.reportFailedRow(d.ConditionID, row) }
+	}
+	if condition != nil {
+		return result
+	}
+	result.Borrow = func(ctx context.Context, use func(part.RowCondition, *part.Reader) error) error {
+		return runInSlot(ctx, g.host.conditionMemory.borrowSlots, func() error {
+			borrowed, _, err := g.compileCondition(ctx, table, d)
+			if err != nil {
+				return errcode.New(errcode.AllReplicasAreStale, "replica %s cannot load the condition of the delete at version %d: %v", g.host.node.Name, d.Version, err)
+			}
+			layout, err := g.host.config.CompileTable(table)
+			if err != nil {
+				return err
+			}
+			return use(borrowed, part.NewReader(table, layout))
+		})
+	}
+	return result
+}
+
+// loadCondition returns the compiled condition of d, or nil if it exists and does not fit the budget.
 func (g *group) loadCondition(ctx context.Context, table *schema.Table, d schema.Delete) (part.RowCondition, error) {
-	key := conditionKey{d.Version, d.ConditionID}
+	key, memory := conditionKey{d.Version, d.ConditionID}, g.host.conditionMemory
 	if _, isErased := g.conditions.erased.Load(key); isErased || slices.ContainsFunc(d.ColumnIDs, func(id schema.ColumnID) bool { return table.FindColumnByID(id) == nil }) {
 		return nil, deletion.ErrConditionErased
 	}
-	if cached, isCached := g.conditions.compiled.Load(key); isCached && cached.(compiledCondition).fenceVersion == table.FenceVersion {
-		return cached.(compiledCondition).RowCondition, nil
+	stored, _ := g.conditions.compiled.Load(key)
+	if cached, isCached := stored.(compiledCondition); isCached && cached.fenceVersion == table.FenceVersion && (cached.condition != nil || !memory.hasRoom(cached.sizeBytes)) {
+		return cached.condition, nil
 	}
 	select {
-	case result := <-g.conditions.loads.DoChan(fmt.Sprint(key, table.FenceVersion), func() (condition any, err error) {
-		err = g.tasks.run(context.WithoutCancel(ctx), func(ctx context.Context) (err error) {
-			var content []byte
-			if d.Expiry == nil {
-				content, err = g.findCondition(ctx, d.ConditionID, d.Version <= table.Deletes.FinishedVersion)
-			}
-			if err == nil {
-				condition, err = g.host.config.CompileDelete(table, d, content)
-			}
+	case result := <-g.conditions.loads.DoChan(fmt.Sprint(key, table.FenceVersion), func() (any, error) {
+		compiled := compiledCondition{fenceVersion: table.FenceVersion}
+		err := g.tasks.run(context.WithoutCancel(ctx), func(ctx context.Context) (err error) {
+			compiled.condition, compiled.sizeBytes, err = g.compileCondition(ctx, table, d)
 			return err
 		})
 		if err == nil {
-			g.conditions.compiled.Store(key, compiledCondition{condition.(part.RowCondition), table.FenceVersion})
+			compiled.condition = memory.reserve(compiled.condition, compiled.sizeBytes)
+			g.conditions.compiled.Store(key, compiled)
 		} else if errors.Is(err, deletion.ErrConditionErased) {
 			g.conditions.erased.Store(key, nil)
 		}
-		return condition, err
+		return compiled, err
 	}):
-		condition, _ := result.Val.(part.RowCondition)
-		return condition, result.Err
+		return result.Val.(compiledCondition).condition, result.Err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+func (g *group) compileCondition(ctx context.Context, table *schema.Table, d schema.Delete) (condition part.RowCondition, sizeBytes int64, err error) {
+	var content []byte
+	if d.Expiry == nil {
+		if content, err = g.findCondition(ctx, d.ConditionID, d.Version <= table.Deletes.FinishedVersion); err != nil {
+			return nil, 0, err
+		}
+	}
+	err = runInSlot(ctx, g.host.conditionMemory.compileSlots, func() error {
+		return errcode.CatchPanic("the compilation of a condition", func() (err error) {
+			condition, sizeBytes, err = g.host.config.CompileDelete(table, d, content)
+			return err
+		})
+	})
+	return condition, sizeBytes, err
 }
 
 // findCondition reads a condition, or fetches and stores it. That of an unfinished delete is in every shard.

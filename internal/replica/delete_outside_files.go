@@ -76,7 +76,7 @@ type DeleteStatus struct {
 	// OlderFileCount counts the files of backups, and those that are set aside, which can have its rows. OlderPath is one of them.
 	OlderFileCount int
 	OlderPath      string
-	Failure        string // Of the last pass, while it is unfinished.
+	Failure        string // Of the last pass while it is unfinished, or about the rows that it has kept.
 	FailureTime    time.Time
 }
 
@@ -110,6 +110,9 @@ func (h *Host) ListDeletes(tableUUID string, deletes []schema.Delete, finishedVe
 					status.PartNames = append(status.PartNames, file.PartName())
 				}
 			}
+		}
+		if record, hasKeptRows := g.failedRows.find(d.ConditionID, 0); hasKeptRows && status.Failure == "" {
+			status.Failure, status.FailureTime = record.describeKeptRows(), time.Unix(record.UnixTime, 0)
 		}
 		statuses = append(statuses, status)
 	}

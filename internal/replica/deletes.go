@@ -76,7 +76,7 @@ func (g *group) runDeletes(ctx context.Context) {
 		}
 		var err error
 		if version := g.getLastDeleteVersion(); w.isPassDue.Swap(false) || version != passedVersion || result != nil || retry != nil {
-			if err = cmp.Or(g.setAsideAbandonedFiles(), g.applyDeletes(ctx, version)); err == nil {
+			if err = cmp.Or(g.setAsideAbandonedFiles(), g.applyDeletes(ctx, version), g.saveFailedRows()); err == nil {
 				passedVersion = version
 			}
 			w.lastFailure.Store(new(failure{}.record(err)))

@@ -3,7 +3,9 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -21,55 +23,68 @@ const maxExpiredParts = 10000
 type expiryChecker struct {
 	mutex sync.Mutex
 	table *schema.Table
-	// minimumExpiries holds, for the parts whose rows were read under table, a Unix time before which they do not expire.
-	minimumExpiries map[*part.File]int64
+	// expiries has the results for the parts whose rows were read under table.
+	expiries map[*part.File]fileExpiry
 }
 
-// listExpiredFiles returns the files of snapshot that have expired at the Unix time nowSeconds. A file that cannot be
-// evaluated causes an error, but does not keep the others from expiring.
-func (c *expiryChecker) listExpiredFiles(
-	ctx context.Context, snapshot *part.Snapshot, layout TableLayout, nowSeconds int64,
-) (expired []*part.File, err error) {
+// fileExpiry is what the rows of a part say about its expiry.
+type fileExpiry struct {
+	minimumSeconds int64 // The part does not expire before this Unix time.
+	rowError       error // Of a row for which the TTL fails. That row never expires.
+}
+
+// expiredFiles is the result of listExpiredFiles.
+type expiredFiles struct {
+	files []*part.File
+	// readError is that of a file which could not be examined, and rowError that of a row for which the TTL fails. Neither keeps
+	// other files from expiring.
+	readError, rowError error
+}
+
+// listExpiredFiles returns the files of snapshot that have expired at the Unix time nowSeconds.
+func (c *expiryChecker) listExpiredFiles(ctx context.Context, snapshot *part.Snapshot, layout TableLayout, nowSeconds int64) (result expiredFiles) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	previousExpiries := c.minimumExpiries
+	previousExpiries := c.expiries
 	if c.table != snapshot.Table {
 		previousExpiries = nil
 	}
-	c.table, c.minimumExpiries = snapshot.Table, map[*part.File]int64{}
+	c.table, c.expiries = snapshot.Table, map[*part.File]fileExpiry{}
 	for _, partition := range snapshot.Partitions {
-		if !mayHaveExpiredRows(partition, layout, nowSeconds) {
+		if !mayHaveExpiredRows(ctx, partition, layout, nowSeconds) {
 			continue
 		}
 		for _, file := range partition.Files {
-			mayBeExpired, isExpired := analyzeExpiry(layout, nowSeconds, file.GetRanges)
+			mayBeExpired, isExpired := analyzeExpiry(ctx, layout, nowSeconds, file.GetRanges)
 			// A part without rows still makes the retries of its inserts duplicates, until its whole partition has expired.
 			if rowCount, err := snapshot.Deletes.CountStoredRows(file); err == nil && rowCount == 0 {
-				_, isExpired = analyzeExpiry(layout, nowSeconds, func(id schema.ColumnID, _ *column.Type) (part.Ranges, error) { return partition.GetKeyBounds(id) })
+				_, isExpired = analyzeExpiry(ctx, layout, nowSeconds, func(id schema.ColumnID, _ *column.Type) (part.Ranges, error) { return partition.GetKeyBounds(id) })
 				mayBeExpired = false
 			}
 			if mayBeExpired && !isExpired {
 				expiry := previousExpiries[file]
-				if expiry <= nowSeconds {
-					var readErr error
-					expiry, readErr = readExpiry(ctx, snapshot.Table, file, layout, nowSeconds)
-					if readErr != nil {
-						err = cmp.Or(err, fmt.Errorf("evaluate the TTL of %s: %w", file.Path(), readErr))
+				if expiry.minimumSeconds <= nowSeconds {
+					var err error
+					if expiry, err = readExpiry(ctx, snapshot.Table, file, layout, nowSeconds); err != nil {
+						result.readError = cmp.Or(result.readError, fmt.Errorf("evaluate the TTL of %s: %w", file.Path(), err))
 						continue
 					}
 				}
-				c.minimumExpiries[file], isExpired = expiry, expiry <= nowSeconds
+				c.expiries[file], isExpired = expiry, expiry.minimumSeconds <= nowSeconds
+				if expiry.rowError != nil && result.rowError == nil { // Its message can quote values, which the status must not show.
+					result.rowError = errors.New(failedRowRecord{PartitionID: partition.ID, Code: errcode.Get(expiry.rowError)}.describeRow())
+				}
 			}
-			if isExpired && len(expired) < maxExpiredParts {
-				expired = append(expired, file)
+			if isExpired && len(result.files) < maxExpiredParts {
+				result.files = append(result.files, file)
 			}
 		}
 	}
-	return expired, err
+	return result
 }
 
-func mayHaveExpiredRows(partition *part.Partition, layout TableLayout, nowSeconds int64) bool {
-	mayBeExpired, _ := analyzeExpiry(layout, nowSeconds, func(id schema.ColumnID, t *column.Type) (part.Ranges, error) {
+func mayHaveExpiredRows(ctx context.Context, partition *part.Partition, layout TableLayout, nowSeconds int64) bool {
+	mayBeExpired, _ := analyzeExpiry(ctx, layout, nowSeconds, func(id schema.ColumnID, t *column.Type) (part.Ranges, error) {
 		ranges, err := partition.GetKeyBounds(id)
 		if ranges.Minimum == nil { // The exact ranges cost a read of every file's footer.
 			ranges = partition.GetRanges(id, t)
@@ -79,7 +94,7 @@ func mayHaveExpiredRows(partition *part.Partition, layout TableLayout, nowSecond
 	return mayBeExpired
 }
 
-func analyzeExpiry(layout TableLayout, nowSeconds int64, getRanges func(schema.ColumnID, *column.Type) (part.Ranges, error)) (mayBeExpired, isExpired bool) {
+func analyzeExpiry(ctx context.Context, layout TableLayout, nowSeconds int64, getRanges func(schema.ColumnID, *column.Type) (part.Ranges, error)) (mayBeExpired, isExpired bool) {
 	ids, types := layout.GetTTLColumns(), layout.GetTTLTypes()
 	minimums, maximums := make([]column.Vector, len(ids)), make([]column.Vector, len(ids))
 	for index, id := range ids {
@@ -87,45 +102,62 @@ func analyzeExpiry(layout TableLayout, nowSeconds int64, getRanges func(schema.C
 			minimums[index], maximums[index] = ranges.Minimum, ranges.Maximum
 		}
 	}
-	return layout.AnalyzeExpiry(minimums, maximums, nowSeconds)
-}
-
-// readExpiry returns the expiry of the first granule of file that has not expired at nowSeconds, or nowSeconds if all have.
-func readExpiry(ctx context.Context, table *schema.Table, file *part.File, layout TableLayout, nowSeconds int64) (expiry int64, err error) {
-	_, err = findGranule(ctx, table, file, layout, func(rows *column.Block) (_ bool, err error) {
-		expiry, err = layout.ComputeExpiry(rows)
-		return expiry > nowSeconds, err
+	err := errcode.CatchPanic("the analysis of a TTL", func() error {
+		mayBeExpired, isExpired = layout.AnalyzeExpiry(ctx, minimums, maximums, nowSeconds)
+		return nil
 	})
-	return max(expiry, nowSeconds), err
+	return mayBeExpired || err != nil, isExpired // After an error, the rows decide.
 }
 
-// findGranule reports whether the columns of the TTL satisfy matches in some granule of file. It stops at the first.
-func findGranule(ctx context.Context, table *schema.Table, file *part.File, layout TableLayout, matches func(*column.Block) (bool, error)) (bool, error) {
+// readExpiry returns a minimumSeconds of nowSeconds if all rows of file have expired. It stops at the first granule that has not,
+// unless the TTL can fail for a later row.
+func readExpiry(ctx context.Context, table *schema.Table, file *part.File, layout TableLayout, nowSeconds int64) (fileExpiry, error) {
+	expiry := fileExpiry{minimumSeconds: nowSeconds}
+	_, err := findRows(ctx, table, file, layout, func(rows *column.Block) (bool, error) {
+		seconds, err := layout.ComputeExpiry(ctx, rows)
+		if err == nil {
+			expiry.minimumSeconds = max(expiry.minimumSeconds, seconds)
+		}
+		return expiry.minimumSeconds > nowSeconds && !layout.CanTTLFail(), err
+	}, func(cause error) bool {
+		expiry = fileExpiry{minimumSeconds: math.MaxInt64, rowError: cause}
+		return true
+	})
+	return expiry, err
+}
+
+// findRows passes the columns of the TTL in file to examine, and the error of each row for which that fails to examineFailure.
+// It stops as soon as one of them returns true, and reports whether one has.
+func findRows(
+	ctx context.Context, table *schema.Table, file *part.File, layout TableLayout, examine func(*column.Block) (bool, error), examineFailure func(error) bool,
+) (isFound bool, _ error) {
 	reader := part.NewReader(table, layout)
-	segmentCount, err := file.GetSegmentCount()
-	if err != nil {
-		return false, err
-	}
-	for segmentIndex := range segmentCount {
-		segment, err := file.LoadSegment(segmentIndex)
-		if err != nil || ctx.Err() != nil {
-			return false, cmp.Or(err, ctx.Err())
-		}
-		for granule := range segment.GranuleCount() {
-			rows := &column.Block{RowCount: segment.GetRowCount(granule)}
-			for _, id := range layout.GetTTLColumns() {
-				values, err := reader.Read(segment, granule, id)
-				if err != nil {
-					return false, err
-				}
-				rows.Vectors = append(rows.Vectors, values)
+	reader.Context = ctx
+	visit := func(rows *column.Block, _ int) error {
+		return part.IsolateFailures(ctx, rows, func(rows *column.Block, _ int) error {
+			if isFound {
+				return nil
 			}
-			if isFound, err := matches(rows); err != nil || isFound {
-				return isFound, err
+			isMatch, err := examine(rows)
+			isFound = isMatch && err == nil
+			return err
+		}, func(_ int, cause error) error {
+			isFound = examineFailure(cause)
+			return nil
+		})
+	}
+	err := errcode.CatchPanic("the search for expired rows", func() error {
+		segmentCount, err := file.GetSegmentCount()
+		for index := 0; index < segmentCount && err == nil && !isFound; index++ {
+			var segment *part.Segment
+			segment, err = file.LoadSegment(index)
+			for granule := 0; err == nil && granule < segment.GranuleCount() && !isFound; granule++ {
+				err = cmp.Or(reader.VisitRows(segment, granule, layout.GetTTLColumns(), visit), ctx.Err())
 			}
 		}
-	}
-	return false, nil
+		return err
+	})
+	return isFound, err
 }
 
 // ExpireParts drops the expired parts of a table, once its shard has logged tableVersion. It fails unless this node leads that shard.
@@ -134,17 +166,22 @@ func (h *Host) ExpireParts(ctx context.Context, tableUUID string, tableVersion u
 	if err != nil {
 		return err
 	}
+	return errors.Join(g.expirePartsAt(ctx, tableVersion))
+}
+
+// expirePartsAt is expireParts for a statement.
+func (g *group) expirePartsAt(ctx context.Context, tableVersion uint64) (readError, err error) {
 	// The leader examines only the parts that it holds.
 	snapshot, err := g.waitForSnapshot(ctx, part.ReadOptions{WaitForLeader: true, MinimumVersion: tableVersion})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	snapshot.Release()
 	isLeader := false
 	if g.runLocked(func() { _, isLeader = g.machine.GetAgreedTime() }); !isLeader {
-		return errcode.New(errcode.TableIsReadOnly, "node %s does not lead its shard", h.node.Name)
+		return nil, errcode.New(errcode.TableIsReadOnly, "node %s does not lead its shard", g.host.node.Name)
 	}
-	return g.tasks.run(ctx, g.expireParts)
+	return g.expireParts(ctx)
 }
 
 // FindExpiry drops the expired parts of a table. If expired rows remain in a partition, or in any if partitionID is empty, it returns
@@ -152,7 +189,7 @@ func (h *Host) ExpireParts(ctx context.Context, tableUUID string, tableVersion u
 func (h *Host) FindExpiry(ctx context.Context, tableUUID string, tableVersion uint64, partitionID string) (int64, error) {
 	g, err := h.getGroup(tableUUID)
 	if err == nil {
-		err = h.ExpireParts(ctx, tableUUID, tableVersion)
+		_, err = g.expirePartsAt(ctx, tableVersion) // The search below reports a part that it cannot read.
 	}
 	if err != nil {
 		return 0, err
@@ -187,16 +224,22 @@ func (h *Host) FindExpiredRows(ctx context.Context, tableUUID string, tableVersi
 	if err != nil || !layout.HasTTL() {
 		return "", err
 	}
-	hasExpiredRow := func(rows *column.Block) (bool, error) { return layout.HasExpiredRow(rows, nowSeconds) }
+	hasExpiredRow := func(rows *column.Block) (bool, error) {
+		expired, err := layout.SelectExpiredRows(ctx, rows, nowSeconds)
+		return len(expired) > 0, err
+	}
+	var firstError error // A file that cannot be read does not keep the rows of others from expiring.
 	for _, partition := range selectPartitions(snapshot, partitionID) {
 		for _, file := range partition.Files {
-			if mayBeExpired, _ := analyzeExpiry(layout, nowSeconds, file.GetRanges); !mayBeExpired {
+			if mayBeExpired, _ := analyzeExpiry(ctx, layout, nowSeconds, file.GetRanges); !mayBeExpired {
 				continue
 			}
-			if isFound, err := findGranule(ctx, snapshot.Table, file, layout, hasExpiredRow); err != nil || isFound {
-				return partition.ID, err
+			isFound, err := findRows(ctx, snapshot.Table, file, layout, hasExpiredRow, func(error) bool { return false })
+			if isFound || ctx.Err() != nil {
+				return partition.ID, ctx.Err()
 			}
+			firstError = cmp.Or(firstError, err)
 		}
 	}
-	return "", nil
+	return "", firstError
 }

@@ -87,6 +87,7 @@ type group struct {
 	damagedPaths    sync.Map           // Has the paths of the detached files whose content is known to be damaged.
 	digestReads     singleflight.Group // Of the restore commands.
 	registryChecker registryChecker    // It has its own mutex.
+	failedRows      failedRowRecords   // So has this.
 	workFailures    workFailures       // It has its own mutex.
 	expiryChecker   expiryChecker      // Owned by runRetention.
 }
@@ -126,6 +127,7 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 		FormatVersion:    h.GetFormatVersion, ReserveRestoreBytes: h.registry.ReserveRestoreBytes,
 	}, disk, h.readClock())
 	g.conditions.files.FS, g.conditions.files.Directory = h.config.FS, g.files.GetPath(conditionsDirectory)
+	g.files.LogFailure("read "+failedRowsFile, g.loadFailedRows())
 	g.deletes.wakeup, g.deletes.requests = make(chan struct{}, 1), make(chan chan error)
 	recoveryConfig := createRecoveryConfig(g)
 	g.salvager, g.backups = recovery.NewSalvager(recoveryConfig), recovery.NewBackups(recoveryConfig)

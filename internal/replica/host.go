@@ -51,9 +51,10 @@ type TableLayout interface {
 	HasTTL() bool
 	GetTTLColumns() []schema.ColumnID
 	GetTTLTypes() []*column.Type
-	HasExpiredRow(rows *column.Block, nowSeconds int64) (bool, error)
-	AnalyzeExpiry(minimums, maximums []column.Vector, nowSeconds int64) (mayBeExpired, isExpired bool)
-	ComputeExpiry(rows *column.Block) (int64, error)
+	CanTTLFail() bool
+	SelectExpiredRows(ctx context.Context, rows *column.Block, nowSeconds int64) ([]uint32, error)
+	AnalyzeExpiry(ctx context.Context, minimums, maximums []column.Vector, nowSeconds int64) (mayBeExpired, isExpired bool)
+	ComputeExpiry(ctx context.Context, rows *column.Block) (int64, error)
 }
 
 // Config configures a Host.
@@ -70,8 +71,8 @@ type Config struct {
 	// MinPackedParts is that of partstore.Config, which tests reduce.
 	MinPackedParts int
 	PartCache      *part.Cache
-	// CompileDelete takes the file of the condition, or nil for an expiry.
-	CompileDelete func(*schema.Table, schema.Delete, []byte) (part.RowCondition, error)
+	// CompileDelete takes the file of the condition, or nil for an expiry. It also returns the memory of the result.
+	CompileDelete func(*schema.Table, schema.Delete, []byte) (condition part.RowCondition, sizeBytes int64, err error)
 	CompileTable  func(*schema.Table) (TableLayout, error)
 	ManualRestore bool
 	// DelayedExpiries, which can be nil, gets the UUID of a table whose TTL waits for an archive, unless it is full.
@@ -80,6 +81,8 @@ type Config struct {
 	FetchBytesPerSecond int64
 	// MergeMemoryBytes decides the count of merge workers, and the budget of merges of long keys and wide rows.
 	MergeMemoryBytes int64
+	// ConditionMemoryBytes is the budget of the compiled conditions of deletes. 0 means a default.
+	ConditionMemoryBytes int64
 	// JournalCacheBytes is journal.Config.CacheBytes.
 	JournalCacheBytes int64
 	// MergeCompression changes the bytes of merged parts, never their rows.
@@ -129,7 +132,8 @@ type Host struct {
 	stageSyncSlots, fetchSyncSlots chan struct{}
 	fetchSlots                     *semaphore.Weighted // See fetchSlotCount.
 	// deleteSlots has an element for each part that a delete rewrites.
-	deleteSlots chan struct{}
+	deleteSlots     chan struct{}
+	conditionMemory *conditionMemory
 	// listingSlots has one element for each listing of a directory by a status.
 	listingSlots chan struct{}
 
@@ -160,8 +164,9 @@ func Open(config Config) (*Host, error) {
 		config: config, node: node, process: manifest.ProcessID(rand.Uint64() | 1), startedAt: time.Now(),
 		metrics: newMetrics(config.Metrics), tasks: newTaskGroup(context.Background()),
 		stageSyncSlots: make(chan struct{}, partstore.MaxParallelSyncs), fetchSlots: semaphore.NewWeighted(fetchSlotCount), fetchSyncSlots: make(chan struct{}, maxParallelFetchSyncs),
-		deleteSlots:  make(chan struct{}, countSmallMergeWorkers(config.MergeMemoryBytes)),
-		listingSlots: make(chan struct{}, maxParallelListings),
+		conditionMemory: newConditionMemory(config.ConditionMemoryBytes),
+		deleteSlots:     make(chan struct{}, countSmallMergeWorkers(config.MergeMemoryBytes)),
+		listingSlots:    make(chan struct{}, maxParallelListings),
 	}
 	for replica, member := range config.Topology.GetReplicas(node.Shard) {
 		h.names[replica] = member.Name

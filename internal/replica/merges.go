@@ -104,7 +104,8 @@ func (h *Host) runMergeWorker(ctx context.Context, lane int) {
 
 // createMergeOptions runs under the mutex.
 func (g *group) createMergeOptions() merge.Options {
-	return merge.Options{Table: g.table, Defaults: g.layout, Deletes: g.createDeletes(g.table), Shard: g.id.Shard, Compression: g.host.config.MergeCompression}
+	return merge.Options{Table: g.table, Defaults: g.layout, Deletes: g.createDeletes(g.table), Shard: g.id.Shard, Compression: g.host.config.MergeCompression,
+		ReportFailedDefault: g.reportFailedDefault}
 }
 
 // mergeRun is one merge of a batch.

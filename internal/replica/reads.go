@@ -177,6 +177,7 @@ func (g *group) createSnapshot(position manifest.Position, options part.ReadOpti
 		}
 	}
 	snapshot := &part.Snapshot{Table: g.table, Deletes: g.createDeletes(g.table), RowDigest: g.table.Deletes.GetLastVersion(), Index: index, Stale: isStale, ReportCorrupt: g.reportCorrupt}
+	snapshot.ReportFailedDefault = g.reportFailedDefault
 	var versions []*partstore.PartitionVersion
 	if options.SelectsRejected {
 		versions = g.acquireRejectedPartitions(index)

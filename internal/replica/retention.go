@@ -23,6 +23,11 @@ const (
 	sweepInterval = 6 * time.Hour / 256
 )
 
+var (
+	partExpiryWork = Work{Effect: "the TTL cannot drop expired parts", Action: DeleteAction}
+	rowExpiryWork  = Work{Effect: "the rows for which the TTL fails do not expire", Action: failedRowsAction}
+)
+
 // runRetention drops the parts whose TTL has passed, and forgets the block IDs of dropped rows. The sweep starts at
 // a random ID, so that it covers the whole index on a node that restarts often.
 func (h *Host) runRetention(ctx context.Context) {
@@ -33,7 +38,8 @@ func (h *Host) runRetention(ctx context.Context) {
 			sweptAt, firstByte = time.Now(), firstByte+1
 		}
 		for _, g := range *h.groups.Load() {
-			err := g.tasks.run(ctx, g.expireParts)
+			err := errors.Join(g.expireParts(ctx))
+			g.workFailures.record(partExpiryWork, err)
 			if isSweepDue {
 				err = errors.Join(err, g.tasks.run(ctx, func(ctx context.Context) error { return g.sweepBlockIndex(ctx, firstByte) }))
 			}
@@ -44,8 +50,16 @@ func (h *Host) runRetention(ctx context.Context) {
 	}
 }
 
-// expireParts proposes, on the leader, the drop of the parts whose every row has expired.
-func (g *group) expireParts(ctx context.Context) error {
+// expireParts proposes, on the leader, the drop of the parts whose every row has expired. readError is that of a part which it could not examine.
+func (g *group) expireParts(ctx context.Context) (readError, err error) {
+	err = g.tasks.run(ctx, func(ctx context.Context) (err error) {
+		readError, err = g.dropExpiredParts(ctx)
+		return err
+	})
+	return readError, err
+}
+
+func (g *group) dropExpiredParts(ctx context.Context) (readError, err error) {
 	var snapshot *part.Snapshot
 	var layout TableLayout
 	var now time.Time
@@ -58,12 +72,15 @@ func (g *group) expireParts(ctx context.Context) error {
 		}
 	})
 	if snapshot == nil {
-		return nil
+		g.workFailures.record(rowExpiryWork, nil)
+		return nil, nil
 	}
 	defer snapshot.Release()
-	handles, checkErr := g.expiryChecker.listExpiredFiles(ctx, snapshot, layout, now.Unix())
-	if handles = g.keepArchivedFiles(snapshot.Table, handles); len(handles) == 0 {
-		return checkErr
+	checked := g.expiryChecker.listExpiredFiles(ctx, snapshot, layout, now.Unix())
+	g.workFailures.record(rowExpiryWork, checked.rowError)
+	handles := g.keepArchivedFiles(snapshot.Table, checked.files)
+	if len(handles) == 0 {
+		return checked.readError, nil
 	}
 	var expired []manifest.Range
 	for _, handle := range handles {
@@ -72,11 +89,11 @@ func (g *group) expireParts(ctx context.Context) error {
 	}
 	// A REMOVE TTL can be committed and not logged here yet, and a diverged catalog must delete nothing.
 	if table, err := g.host.confirmTable(ctx, g.id.Table); err != nil || table.Version != snapshot.Table.Version || table.IsTTLSuspended {
-		return err
+		return checked.readError, err
 	}
 	g.logger.Info("dropping parts whose TTL has passed", "count", len(expired))
-	_, err := g.submit(ctx, &replication.Request{Drop: &replication.Drop{Parts: expired, Version: snapshot.Table.Version}})
-	return errors.Join(err, checkErr)
+	_, err = g.submit(ctx, &replication.Request{Drop: &replication.Drop{Parts: expired, Version: snapshot.Table.Version}})
+	return checked.readError, err
 }
 
 // keepArchivedFiles omits those of files from which a materialized view still derives its rows.

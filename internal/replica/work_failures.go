@@ -63,7 +63,7 @@ func (f *workFailures) list() (listed []shard.WorkFailure) {
 
 // listWorkFailures runs under the mutex.
 func (g *group) listWorkFailures() []shard.WorkFailure {
-	listed := g.workFailures.list()
+	listed := append(g.workFailures.list(), g.listFailedRows()...)
 	if g.definitionError != nil {
 		listed = append(listed, shard.WorkFailure{
 			Description: "reads and merges fail, because the definition of the table is not usable: " + g.definitionError.Error(),

@@ -3,6 +3,7 @@
 package schema
 
 import (
+	"context"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -173,7 +174,7 @@ type Defaults interface {
 	// GetDependencies returns the columns that the default expression of id reads.
 	GetDependencies(id ColumnID) []ColumnID
 	// ComputeDefault returns rowCount values of id. inputs match GetDependencies(id).
-	ComputeDefault(id ColumnID, inputs []column.Vector, rowCount int) (column.Vector, error)
+	ComputeDefault(ctx context.Context, id ColumnID, inputs []column.Vector, rowCount int) (column.Vector, error)
 }
 
 // BlockID is the deduplication key of an insert: a hash of its token or of its content.

@@ -93,10 +93,11 @@ func (x *execution) planDelete(ctx context.Context, planned *ddl.DeleteRows, com
 	if err != nil || !condition.CanFail() {
 		return content, err
 	}
-	// The delete would keep a row on which the condition fails, so the statement reports it.
-	query.Columns, query.From = []sql.Expression{sql.NewCall("count")}, &sql.TableSource{Table: planned.Table}
-	query.Settings = append(query.Settings, sql.Setting{Name: "read_scope", Value: settings.ReadScopeCluster})
-	return content, x.runQuery(ctx, query, discardingWriter{})
+	check := deletes.Check{Condition: content, ConditionColumnIDs: planned.Delete.ColumnIDs, PartitionID: planned.Delete.PartitionID}
+	if err := x.checkRows(ctx, table, table, check); err != nil {
+		return nil, fmt.Errorf("nothing was deleted, because the condition was not computed for every row: %w", err)
+	}
+	return content, nil
 }
 
 func (x *execution) commitDelete(ctx context.Context, planned *ddl.DeleteRows, condition []byte) (err error) {

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -72,11 +73,12 @@ type Engine struct {
 	archiveWrites singleflight.Group
 	// deleteFailures maps the UUID of a table with unfinished deletes to a deleteFailure.
 	deleteFailures sync.Map
+	rowCheckSlots  *semaphore.Weighted
 }
 
 // New returns an engine and registers its handlers with config.PeerServer.
 func New(config Config) *Engine {
-	e := &Engine{config: config}
+	e := &Engine{config: config, rowCheckSlots: semaphore.NewWeighted(maximumRowChecks)}
 	e.node, _ = config.Topology.FindNode(config.NodeName)
 	e.systemTables = e.defineSystemTables()
 	e.executor = query.New(query.Config{
@@ -97,6 +99,7 @@ func New(config Config) *Engine {
 	findNewInsertsMethod.Handle(config.PeerServer, e.handleFindNewInserts)
 	findExpiryMethod.Handle(config.PeerServer, e.handleFindExpiry)
 	copyPartitionMethod.Handle(config.PeerServer, e.handleCopyPartition)
+	checkRowsMethod.Handle(config.PeerServer, e.handleCheckRows)
 	deleteFailureMethod.Handle(config.PeerServer, e.handleDeleteFailure)
 	inspectBackupMethod.Handle(config.PeerServer, e.handleInspectBackup)
 	return e
@@ -223,7 +226,7 @@ func (x *execution) execute(ctx context.Context, statement sql.Statement) error 
 		if node.Commands[0].Kind.IsForStreams() {
 			return x.alterStreams(ctx, node)
 		}
-		if err := x.checkAddedDefaults(ctx, node); err != nil {
+		if err := x.checkAlteredExpressions(ctx, node); err != nil {
 			return err
 		}
 	}

@@ -84,12 +84,19 @@ func explainTimeout(ctx context.Context, action string, err error) error {
 
 // callAnyReplica sends request to the replicas of shard, and returns the first response.
 func callAnyReplica[Response any](ctx context.Context, e *Engine, shard int, method peer.Method[maintenanceRequest, Response], request maintenanceRequest) (*Response, error) {
+	response, err := callReplicas(ctx, e, shard, method, &request)
+	return response, explainTimeout(ctx, request.Action, err)
+}
+
+// callReplicas is callAnyReplica for any request. Only the leader can answer some, and the others refuse them with a retryable code.
+// So it returns the error that says most: an unfinished action, then a final error, then any from a node that has the method.
+func callReplicas[Request, Response any](ctx context.Context, e *Engine, shard int, method peer.Method[Request, Response], request *Request) (*Response, error) {
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	replicas := e.config.Topology.GetReplicas(shard)
 	responses := make([]*Response, len(replicas))
 	errs := wait.RunAll(len(replicas), len(replicas), func(index int) (err error) {
-		if responses[index], err = method.Call(callContext, e.config.PeerClient, replicas[index].Name, &request); err == nil {
+		if responses[index], err = method.Call(callContext, e.config.PeerClient, replicas[index].Name, request); err == nil {
 			cancel()
 		}
 		return err
@@ -97,8 +104,18 @@ func callAnyReplica[Response any](ctx context.Context, e *Engine, shard int, met
 	if index := slices.Index(errs, nil); index >= 0 {
 		return responses[index], nil
 	}
-	// Only the leader can answer some requests, and the others refuse them with a retryable code.
-	return nil, explainTimeout(ctx, request.Action, errs[max(slices.IndexFunc(errs, func(err error) bool { return errcode.Is(err, errcode.Unfinished) }), 0)])
+	getRank := func(err error) int {
+		switch {
+		case errcode.Is(err, errcode.Unfinished):
+			return 0
+		case errors.Is(err, peer.ErrUnknownMethod):
+			return 3
+		case errcode.IsRetryable(err) || errors.Is(err, peer.ErrNotSent):
+			return 2
+		}
+		return 1
+	}
+	return nil, slices.MinFunc(errs, func(a, b error) int { return getRank(a) - getRank(b) })
 }
 
 func (e *Engine) handleMaintenance(ctx context.Context, request *maintenanceRequest) (_ *struct{}, err error) {

@@ -163,7 +163,7 @@ func (e *Engine) scanPartition(ctx context.Context, pending *schema.PendingRepla
 		return err
 	}
 	defer whole.Release()
-	request := scan.Request{Snapshot: &part.Snapshot{Table: whole.Table, Deletes: whole.Deletes, ReportCorrupt: whole.ReportCorrupt}, Counters: &scan.Counters{}}
+	request := scan.Request{Snapshot: &part.Snapshot{Table: whole.Table, Deletes: whole.Deletes, ReportCorrupt: whole.ReportCorrupt, ReportFailedDefault: whole.ReportFailedDefault}, Counters: &scan.Counters{}}
 	for index, partition := range whole.Partitions {
 		if manifest.SelectsPartition(pending.PartitionID, partition.ID) {
 			request.Snapshot.Partitions = append(request.Snapshot.Partitions, partition)

@@ -59,6 +59,14 @@ func (s *Store) Read(id string) ([]byte, error) {
 	return content, nil
 }
 
+// MeasureFile returns the size of the file with a valid id, or 0 if that is unknown.
+func (s *Store) MeasureFile(id string) (sizeBytes int64) {
+	if info, err := s.FS.Stat(s.FS.PathJoin(s.Directory, id)); err == nil {
+		return info.Size()
+	}
+	return 0
+}
+
 // RemoveUnneeded deletes each file for which isNeeded is false. It also passes the temporary files that a crash has left.
 func (s *Store) RemoveUnneeded(isNeeded func(id string, age time.Duration) bool) error {
 	names, err := s.listNames()

@@ -79,19 +79,21 @@ type Files interface {
 
 // Config describes one replica of one group.
 type Config struct {
-	ID            manifest.GroupID
-	Replica       int // An index into NodeNames.
-	NodeNames     [topology.ReplicaCount]string
-	Group         Group
-	Machine       *replication.Group
-	Blocks        *journal.Group // Only its block ID index is read.
-	Files         Files
-	FS            vfs.FS
-	Shards        *shard.Client
-	PeerClient    *peer.Client
-	MergeBudget   *merge.Budget
-	Logger        *slog.Logger
-	FormatVersion clusterformat.Source
+	ID          manifest.GroupID
+	Replica     int // An index into NodeNames.
+	NodeNames   [topology.ReplicaCount]string
+	Group       Group
+	Machine     *replication.Group
+	Blocks      *journal.Group // Only its block ID index is read.
+	Files       Files
+	FS          vfs.FS
+	Shards      *shard.Client
+	PeerClient  *peer.Client
+	MergeBudget *merge.Budget
+	// ReportFailedDefault is the field of merge.Options.
+	ReportFailedDefault func(part.FailedRow)
+	Logger              *slog.Logger
+	FormatVersion       clusterformat.Source
 
 	SalvageDirectory, DetachedDirectory string // Of the table.
 	DiscardListPath                     string // Of the table. See discardList.

@@ -53,7 +53,8 @@ func (g *groupClient) createReplayer() *replayer {
 	table, layout := g.Group.GetTable()
 	r := &replayer{
 		group: g, table: table, handles: map[*replay.File]*part.File{}, erasedErrors: map[*part.File]error{},
-		mergeOptions: merge.Options{Table: table, Defaults: layout, Shard: g.ID.Shard, CreateScratchFile: g.Files.CreateScratchFile, Budget: g.MergeBudget},
+		mergeOptions: merge.Options{Table: table, Defaults: layout, Shard: g.ID.Shard, CreateScratchFile: g.Files.CreateScratchFile, Budget: g.MergeBudget,
+			ReportFailedDefault: g.ReportFailedDefault},
 	}
 	r.setDeletes(g.Group.CreateDeletes(func(schema.Delete) bool { return true }))
 	return r

@@ -75,6 +75,14 @@ func (p *Program) CanFail() bool {
 	return false
 }
 
+// CanFailOrExceedLimits is CanFail, or whether a step computes values of a variable size, which can exceed the limits for one row.
+func (p *Program) CanFailOrExceedLimits() bool {
+	return slices.ContainsFunc(graph.Sort(p.outputs, nil), func(node *graph.Node) bool {
+		_, isFixedSize := column.MeasureDefault(node.Type)
+		return node.CanFail || node.NewKernel != nil && !node.IsView && (!isFixedSize || node.EstimateBytes != nil)
+	})
+}
+
 // IsMonotonic reports whether each step preserves or reverses the order of its only variable operand.
 func (p *Program) IsMonotonic() bool {
 	return !slices.ContainsFunc(graph.Sort(p.outputs, nil), func(node *graph.Node) bool {
@@ -127,8 +135,12 @@ func (e *Evaluator) Release() {
 
 func (e *Evaluator) loadInputs(block *column.Block) []column.Vector {
 	if standalone, ok := e.reservation.(*standaloneReservation); ok {
-		standalone.rowCount = max(standalone.rowCount, block.RowCount)
-		e.budget.LimitWork(standaloneWorkBytes + standaloneRowWorkBytes*block.RowCount)
+		rowCount := block.RowCount
+		if standalone.hasFixedLimits {
+			rowCount = 1
+		}
+		standalone.rowCount = max(standalone.rowCount, rowCount)
+		e.budget.LimitWork(standaloneWorkBytes + standaloneRowWorkBytes*rowCount)
 	}
 	for index, input := range e.usedInputs {
 		e.vectors[index] = block.Vectors[input]

@@ -34,6 +34,14 @@ type Resources struct {
 	Charge func(changeBytes int) error
 	// ChunkBytes bounds the intermediate values of the rows that are evaluated together. 0 means a default.
 	ChunkBytes int
+	// hasFixedLimits keeps the limits outside a query from growing with the row count.
+	hasFixedLimits bool
+}
+
+// NewStoredRowResources returns the resources of an expression that each replica evaluates on its stored rows. A block has the limits
+// of one row, so whether a row exceeds them does not depend on its neighbors, provided that the caller divides a block that fails.
+func NewStoredRowResources(ctx context.Context) *Resources {
+	return &Resources{Context: ctx, hasFixedLimits: true}
 }
 
 // newBudget returns a budget and its reservation. A nil r stands for an expression outside a query.
@@ -42,7 +50,7 @@ func (r *Resources) newBudget() (*graph.Budget, Reservation) {
 		r = &Resources{Context: context.Background()}
 	}
 	if r.NewReservation == nil {
-		reservation := &standaloneReservation{charge: r.Charge}
+		reservation := &standaloneReservation{charge: r.Charge, hasFixedLimits: r.hasFixedLimits}
 		budget := graph.NewBudget(r.Context, reservation, r.ChunkBytes)
 		budget.LimitWork(standaloneWorkBytes)
 		return budget, reservation
@@ -52,9 +60,10 @@ func (r *Resources) newBudget() (*graph.Budget, Reservation) {
 }
 
 type standaloneReservation struct {
-	rowCount     int // Of the largest block.
-	charge       func(changeBytes int) error
-	chargedBytes int
+	rowCount       int // Of the largest block.
+	charge         func(changeBytes int) error
+	chargedBytes   int
+	hasFixedLimits bool
 }
 
 func (r *standaloneReservation) Reserve(sizeBytes int) error {

@@ -4,6 +4,7 @@ package layout
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -287,7 +288,7 @@ func (l *Layout) GetDependencies(id schema.ColumnID) []schema.ColumnID {
 }
 
 // ComputeDefault implements schema.Defaults.
-func (l *Layout) ComputeDefault(id schema.ColumnID, inputs []column.Vector, rowCount int) (column.Vector, error) {
+func (l *Layout) ComputeDefault(ctx context.Context, id schema.ColumnID, inputs []column.Vector, rowCount int) (column.Vector, error) {
 	index := l.findColumn(id)
 	if index < 0 {
 		return nil, errcode.New(errcode.NoSuchColumnInTable, "table %s has no column with ID %d", l.table.Name, id)
@@ -296,5 +297,11 @@ func (l *Layout) ComputeDefault(id schema.ColumnID, inputs []column.Vector, rowC
 	for position, inputID := range l.GetDependencies(id) {
 		block.Vectors[l.findColumn(inputID)] = inputs[position]
 	}
-	return l.ComputePartDefault(index, block, nil)
+	return l.ComputePartDefault(index, block, expr.NewStoredRowResources(ctx))
+}
+
+// CanDefaultFail reports whether ComputeDefault can fail for some values of a row and not for others.
+func (l *Layout) CanDefaultFail(id schema.ColumnID) bool {
+	index := l.findColumn(id)
+	return len(l.GetDependencies(id)) > 0 && (l.recordedDefaults[index] != nil || l.partDefaults[index].CanFailOrExceedLimits())
 }

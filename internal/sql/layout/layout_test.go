@@ -48,7 +48,7 @@ func TestCompleteEvaluatesDefaultsOnlyWhereMissing(t *testing.T) {
 
 func TestComputeDefaultReadsDependencies(t *testing.T) {
 	compiled := mustCompile(t, newTable())
-	values, err := compiled.ComputeDefault(1, []column.Vector{column.NewFixed[int8](10, 50)}, 2)
+	values, err := compiled.ComputeDefault(t.Context(), 1, []column.Vector{column.NewFixed[int8](10, 50)}, 2)
 	if err != nil || !cmp.Equal(compiled.GetDependencies(1), []schema.ColumnID{4}) || !cmp.Equal(values, column.Vector(column.NewFixed[uint8](10, 2))) {
 		t.Errorf("dependencies %v, values %v, error %v", compiled.GetDependencies(1), values, err)
 	}
@@ -129,7 +129,7 @@ func TestDefaultAcceptsShortUnixTime(t *testing.T) {
 	table := &schema.Table{Columns: []schema.Column{
 		{ID: 1, Name: "time", Type: column.DateTime, DefaultKind: schema.Default, Expression: "toDateTime('404')"},
 	}}
-	values, err := mustCompile(t, table).ComputeDefault(1, nil, 1)
+	values, err := mustCompile(t, table).ComputeDefault(t.Context(), 1, nil, 1)
 	if err != nil || !cmp.Equal(values, column.Vector(column.NewFixed[uint32](404))) {
 		t.Errorf("values %v, error %v; expected 404", values, err)
 	}

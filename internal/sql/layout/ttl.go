@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"context"
 	"errors"
 	"math"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/sortkey"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/expr"
+	"lodestone.example/lodestone.git/internal/sql/expr/graph"
 )
 
 // compiledTTL is the TTL of a table as a Unix time in seconds. A row never expires if that is 0, as in ClickHouse, or if any
@@ -24,6 +26,7 @@ type compiledTTL struct {
 	earlierDefaults map[int][]*expr.Program
 	inputs          []int // The indexes of the columns that all these read.
 	sources         []int // The indexes of the columns that the TTL reads, also through defaults.
+	canFail         bool  // See Layout.CanTTLFail.
 	isSuspended     bool  // See Layout.IsTTLSuspended.
 }
 
@@ -46,6 +49,7 @@ func (l *Layout) compileTTL() error {
 	}
 	seconds := sql.NewCall("toInt64", sql.NewCall("toDateTime64", declared, &sql.Literal{Value: uint64(0)}))
 	l.ttl = &compiledTTL{expression: seconds, checkedDefaults: map[int]*expr.Program{}, earlierDefaults: map[int][]*expr.Program{}}
+	l.ttl.canFail = program.CanFailOrExceedLimits()
 	if l.ttl.isSuspended = l.mustSuspendTTL(program.UsedInputs()); l.ttl.isSuspended {
 		return nil
 	}
@@ -95,28 +99,31 @@ func (l *Layout) compileCheckedDefaults() {
 	l.ttl.inputs, l.ttl.sources = slices.Compact(l.ttl.inputs), sources
 }
 
-// hasWrappedDefault reports whether a value of the column at index can be the result of a default that has overflowed. It
-// examines single rows, because the default can also fail for a row whose value the insert supplied.
-func (l *Layout) hasWrappedDefault(index int, rows *column.Block) bool {
+// hasInvalidDefault reports whether a value of the column at index can be the result of a default that has overflowed, or can stand
+// for one that has failed. It examines single rows, because the default can also fail for a row whose value the insert supplied.
+func (l *Layout) hasInvalidDefault(index int, rows *column.Block, resources *expr.Resources) bool {
 	checked := l.ttl.checkedDefaults[index]
-	evaluators := append(column.MapSlice(l.ttl.earlierDefaults[index], (*expr.Program).NewEvaluator), l.defaults[index].NewEvaluator())
-	evaluateChecked := func(*column.Block) ([]column.Vector, error) { return nil, expr.ErrOverflow }
+	evaluateChecked := func(*column.Block) (column.Vector, error) { return nil, expr.ErrOverflow }
 	if checked != nil {
-		evaluateChecked = checked.NewEvaluator().Evaluate
+		evaluateChecked = checked.WithResources(resources).Evaluate
 	}
 	if _, err := evaluateChecked(l.expandTTLInputs(rows)); err == nil {
 		return false
 	}
-	for rowIndex := range rows.RowCount {
+	t, programs := l.fields[index].Type, append(slices.Clone(l.ttl.earlierDefaults[index]), l.defaults[index])
+	for rowIndex := 0; rowIndex < rows.RowCount && resources.Context.Err() == nil; rowIndex++ {
 		row := l.expandTTLInputs(rows.Slice(rowIndex, rowIndex+1))
-		if _, err := evaluateChecked(row); !errors.Is(err, expr.ErrOverflow) {
-			continue
-		}
-		for _, declared := range evaluators {
-			computed, err := declared.Evaluate(row)
-			if err == nil && (!l.defaults[index].IsDeterministic() || sortkey.Compare(l.fields[index].Type, computed[0], 0, row.Vectors[index], 0) == 0) {
+		isStored := func(value column.Vector) bool { return sortkey.Compare(t, value, 0, row.Vectors[index], 0) == 0 }
+		switch _, err := evaluateChecked(row); {
+		case errors.Is(err, expr.ErrOverflow):
+			if slices.ContainsFunc(programs, func(declared *expr.Program) bool {
+				computed, err := declared.WithResources(resources).Evaluate(row)
+				return err == nil && (!l.defaults[index].IsDeterministic() || isStored(computed))
+			}) {
 				return true
 			}
+		case err != nil && l.CanPartLackColumn(l.table.Columns[index].ID) && isStored(graph.NewDefaults(t, 1)):
+			return true // A reader gives that value to a row which is older than the column.
 		}
 	}
 	return false
@@ -142,13 +149,30 @@ func (l *Layout) GetTTLTypes() []*column.Type {
 	return column.MapSlice(l.ttl.inputs, func(input int) *column.Type { return l.fields[input].Type })
 }
 
+// CanTTLFail reports whether ComputeExpiry can fail for the values of a row. An overflow is no failure.
+func (l *Layout) CanTTLFail() bool { return l.ttl.canFail && l.ttl.program != nil }
+
+// ListRequiredTTLColumns returns GetTTLColumns, and the columns that the TTL names and never reads. It needs those too to compile.
+func (l *Layout) ListRequiredTTLColumns() []schema.ColumnID {
+	ids := l.GetTTLColumns()
+	sql.RenameColumns(l.table.TTL, func(name string) (string, bool) {
+		c := l.table.FindColumn(name)
+		if c != nil && !slices.Contains(ids, c.ID) {
+			ids = append(ids, c.ID)
+		}
+		return name, c != nil
+	})
+	return ids
+}
+
 // ComputeExpiry returns the Unix time at which the last of rows expires, or math.MaxInt64 if one never does.
 // The vectors of rows are parallel to GetTTLColumns.
-func (l *Layout) ComputeExpiry(rows *column.Block) (int64, error) {
+func (l *Layout) ComputeExpiry(ctx context.Context, rows *column.Block) (int64, error) {
 	if l.ttl.program == nil {
 		return math.MaxInt64, nil
 	}
-	times, err := l.ttl.program.Evaluate(l.expandTTLInputs(rows))
+	resources := expr.NewStoredRowResources(ctx)
+	times, err := l.ttl.program.WithResources(resources).Evaluate(l.expandTTLInputs(rows))
 	if errors.Is(err, expr.ErrOverflow) {
 		return math.MaxInt64, nil
 	}
@@ -156,28 +180,24 @@ func (l *Layout) ComputeExpiry(rows *column.Block) (int64, error) {
 		return math.MaxInt64, err
 	}
 	for index := range l.ttl.checkedDefaults {
-		if l.hasWrappedDefault(index, rows) {
-			return math.MaxInt64, nil
+		if l.hasInvalidDefault(index, rows, resources) || ctx.Err() != nil {
+			return math.MaxInt64, ctx.Err()
 		}
 	}
 	return slices.Max(column.GetValues[int64](times)), nil
 }
 
-// HasExpiredRow reports whether one of rows, which are parallel to GetTTLColumns, has expired at the Unix time nowSeconds.
-func (l *Layout) HasExpiredRow(rows *column.Block, nowSeconds int64) (bool, error) {
-	expired, err := l.SelectExpiredRows(rows, nowSeconds)
-	return len(expired) > 0, err
-}
-
 // SelectExpiredRows returns the indexes of those of rows, which are parallel to GetTTLColumns, that have expired at the Unix time
-// nowSeconds. A row for which the TTL fails has not.
-func (l *Layout) SelectExpiredRows(rows *column.Block, nowSeconds int64) ([]uint32, error) {
+// nowSeconds. It fails if the TTL does for one of them.
+func (l *Layout) SelectExpiredRows(ctx context.Context, rows *column.Block, nowSeconds int64) ([]uint32, error) {
 	if l.ttl.program == nil {
 		return nil, nil
 	}
-	times, err := l.ttl.program.Evaluate(l.expandTTLInputs(rows))
-	if err != nil {
-		return l.appendExpiredRows(nil, rows, column.FillSequence(nil, rows.RowCount), nowSeconds)
+	times, err := l.ttl.program.WithResources(expr.NewStoredRowResources(ctx)).Evaluate(l.expandTTLInputs(rows))
+	if errors.Is(err, expr.ErrOverflow) {
+		return l.appendExpiredRows(ctx, nil, rows, column.FillSequence(nil, rows.RowCount), nowSeconds)
+	} else if err != nil {
+		return nil, err
 	}
 	var candidates []uint32
 	for row, expiry := range column.GetValues[int64](times) {
@@ -188,58 +208,67 @@ func (l *Layout) SelectExpiredRows(rows *column.Block, nowSeconds int64) ([]uint
 	if len(l.ttl.checkedDefaults) == 0 {
 		return candidates, nil
 	}
-	return l.appendExpiredRows(nil, rows, candidates, nowSeconds)
+	return l.appendExpiredRows(ctx, nil, rows, candidates, nowSeconds)
 }
 
 // appendExpiredRows bisects candidates, because ComputeExpiry judges its rows together.
-func (l *Layout) appendExpiredRows(expired []uint32, rows *column.Block, candidates []uint32, nowSeconds int64) ([]uint32, error) {
+func (l *Layout) appendExpiredRows(ctx context.Context, expired []uint32, rows *column.Block, candidates []uint32, nowSeconds int64) ([]uint32, error) {
 	if len(candidates) == 0 {
 		return expired, nil
 	}
-	switch expiry, err := l.ComputeExpiry(rows.Gather(candidates)); {
-	case err == nil && expiry <= nowSeconds:
-		return append(expired, candidates...), nil
-	case len(candidates) == 1 && errcode.Is(err, errcode.MemoryLimitExceeded):
+	switch expiry, err := l.ComputeExpiry(ctx, rows.Gather(candidates)); {
+	case err != nil:
 		return nil, err
+	case expiry <= nowSeconds:
+		return append(expired, candidates...), nil
 	case len(candidates) == 1:
 		return expired, nil
 	}
-	expired, err := l.appendExpiredRows(expired, rows, candidates[:len(candidates)/2], nowSeconds)
+	expired, err := l.appendExpiredRows(ctx, expired, rows, candidates[:len(candidates)/2], nowSeconds)
 	if err != nil {
 		return nil, err
 	}
-	return l.appendExpiredRows(expired, rows, candidates[len(candidates)/2:], nowSeconds)
+	return l.appendExpiredRows(ctx, expired, rows, candidates[len(candidates)/2:], nowSeconds)
 }
 
-// CompileExpiryFilter returns a condition on GetTTLColumns that is true for each row which has expired at the Unix time nowSeconds,
-// and for some that overflow. It is nil if no row expires.
-func (l *Layout) CompileExpiryFilter(nowSeconds int64) (*expr.Program, error) {
+// CompileExpiryAnalysis returns a function that decides, for count cases of ranges that are parallel to GetTTLColumns, whether their rows
+// have expired at the Unix time nowSeconds. It can take a row that overflows for an expired one. It is safe for concurrent use.
+func (l *Layout) CompileExpiryAnalysis(nowSeconds int64) func(ranges []expr.Range, count int) []expr.Verdict {
+	repeatVerdict := func(verdict expr.Verdict) func([]expr.Range, int) []expr.Verdict {
+		return func(_ []expr.Range, count int) []expr.Verdict { return slices.Repeat([]expr.Verdict{verdict}, count) }
+	}
 	if l.ttl.program == nil {
-		return nil, nil
+		return repeatVerdict(expr.Never)
 	}
 	condition := sql.And(sql.NewCall("lessOrEquals", l.ttl.expression, &sql.Literal{Value: nowSeconds}),
 		sql.NewCall("notEquals", l.ttl.expression, &sql.Literal{Value: uint64(0)}))
-	fields := column.MapSlice(l.ttl.inputs, func(input int) column.Field { return l.fields[input] })
-	return expr.CompileFilter(condition, fields, expr.Options{FunctionVersion: l.table.GetTTLFunctionVersion()})
+	// The TTL can name columns that it never reads, as coalesce does after an argument that is not nullable.
+	filter, err := expr.CompileFilter(condition, l.fields, expr.Options{FunctionVersion: l.table.GetTTLFunctionVersion()})
+	if err != nil { // The analysis only saves reads.
+		return repeatVerdict(expr.Sometimes)
+	}
+	return func(ranges []expr.Range, count int) []expr.Verdict {
+		allRanges := make([]expr.Range, len(l.fields))
+		for position, input := range l.ttl.inputs {
+			allRanges[input] = ranges[position]
+		}
+		return filter.NewRangeAnalyzer().Analyze(allRanges, count)
+	}
 }
 
 // AnalyzeExpiry reports whether some rows can have expired at the Unix time nowSeconds, and whether all must have. minimums and
 // maximums are parallel to GetTTLColumns. Each has one row that bounds values without NULL, or is nil for an unknown range.
-func (l *Layout) AnalyzeExpiry(minimums, maximums []column.Vector, nowSeconds int64) (mayBeExpired, isExpired bool) {
-	program, err := l.CompileExpiryFilter(nowSeconds)
-	if program == nil || err != nil {
-		return err != nil, false
-	}
+func (l *Layout) AnalyzeExpiry(ctx context.Context, minimums, maximums []column.Vector, nowSeconds int64) (mayBeExpired, isExpired bool) {
 	ranges := make([]expr.Range, len(minimums))
 	for position, minimum := range minimums {
 		if minimum != nil {
 			ranges[position] = expr.Range{Minimums: minimum, Maximums: maximums[position], HasNulls: []uint8{0}}
 		}
 	}
-	verdict := program.NewRangeAnalyzer().Analyze(ranges, 1)[0]
+	verdict := l.CompileExpiryAnalysis(nowSeconds)(ranges, 1)[0]
 	// If monotonic steps overflow for neither bound, they overflow for no value between them.
 	hasExpired := func(bounds []column.Vector) bool {
-		expiry, _ := l.ComputeExpiry(&column.Block{RowCount: 1, Vectors: bounds}) // The evaluation of the rows reports an error.
+		expiry, _ := l.ComputeExpiry(ctx, &column.Block{RowCount: 1, Vectors: bounds}) // The evaluation of the rows reports an error.
 		return expiry <= nowSeconds
 	}
 	isDecided := verdict == expr.Always && l.ttl.program.IsMonotonic() && len(l.ttl.checkedDefaults) == 0 && !slices.Contains(minimums, nil)

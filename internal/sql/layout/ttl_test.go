@@ -45,19 +45,19 @@ func TestRowsExpireWithTheirLatestTTL(t *testing.T) {
 			table.TTL, table.Deduplication.FollowsEngine = testCase.ttl, true
 			table.TTLFunctionVersion = functionVersion
 			compiled, times := mustCompile(t, table), column.NewFixed(testCase.earliestTime, march2)
-			expiry, err := compiled.ComputeExpiry(&column.Block{RowCount: 2, Vectors: []column.Vector{times}})
+			expiry, err := compiled.ComputeExpiry(t.Context(), &column.Block{RowCount: 2, Vectors: []column.Vector{times}})
 			if expiry != expectedExpiry || err != nil {
 				t.Errorf("%s: expiry %d, error %v, expected %d", testCase.ttl, expiry, err, expectedExpiry)
 			}
 			minimums, maximums := []column.Vector{times.Slice(0, 1)}, []column.Vector{times.Slice(1, 2)}
-			if _, isExpired := compiled.AnalyzeExpiry(minimums, maximums, expiry-1); isExpired {
+			if _, isExpired := compiled.AnalyzeExpiry(t.Context(), minimums, maximums, expiry-1); isExpired {
 				t.Errorf("%s: the range is expired before its last row", testCase.ttl)
 			}
 			if !testCase.isAnalyzed {
 				continue
 			}
-			mayBeExpiredBefore, _ := compiled.AnalyzeExpiry(minimums, maximums, expiry-2*secondsPerDay)
-			if _, isExpiredAfter := compiled.AnalyzeExpiry(minimums, maximums, expiry+2*secondsPerDay); mayBeExpiredBefore || !isExpiredAfter {
+			mayBeExpiredBefore, _ := compiled.AnalyzeExpiry(t.Context(), minimums, maximums, expiry-2*secondsPerDay)
+			if _, isExpiredAfter := compiled.AnalyzeExpiry(t.Context(), minimums, maximums, expiry+2*secondsPerDay); mayBeExpiredBefore || !isExpiredAfter {
 				t.Errorf("%s: the range does not decide two days from the expiry", testCase.ttl)
 			}
 		}
@@ -86,14 +86,14 @@ func checkExpiry(t *testing.T, valueType, valueDefault, value, ttl string, expec
 	require.NoError(t, err)
 	inputs := column.MapSlice(compiled.GetTTLColumns(), func(id schema.ColumnID) column.Vector { return block.Vectors[id-1] })
 	const nowSeconds = march2 + 60*366*secondsPerDay
-	expiry, err := compiled.ComputeExpiry(&column.Block{RowCount: 1, Vectors: inputs})
+	expiry, err := compiled.ComputeExpiry(t.Context(), &column.Block{RowCount: 1, Vectors: inputs})
 	if err != nil || (expiry <= nowSeconds) != expectsExpiry {
 		t.Errorf("%s with the value %q and the default %q: expiry %d, error %v, expected expiry: %t", ttl, value, valueDefault, expiry, err, expectsExpiry)
 	}
 	if parsedType.Nullable || parsedType.Kind >= column.KindArray {
 		inputs = make([]column.Vector, len(inputs))
 	}
-	if mayBeExpired, isExpired := compiled.AnalyzeExpiry(inputs, inputs, nowSeconds); isExpired && !expectsExpiry || !mayBeExpired && expectsExpiry {
+	if mayBeExpired, isExpired := compiled.AnalyzeExpiry(t.Context(), inputs, inputs, nowSeconds); isExpired && !expectsExpiry || !mayBeExpired && expectsExpiry {
 		t.Errorf("%s with the value %q: mayBeExpired %t, isExpired %t, expected expiry: %t", ttl, value, mayBeExpired, isExpired, expectsExpiry)
 	}
 }

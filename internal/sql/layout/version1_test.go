@@ -51,7 +51,7 @@ func TestColumnsOfFormat1KeepTheirValues(t *testing.T) {
 		{`timezoneOf(CAST(NULL AS Nullable(DateTime)))`, "NULL"},
 	} {
 		table := &schema.Table{Columns: []schema.Column{{ID: 1, Name: "added", Type: column.String, Expression: "ifNull(toString(" + c.expression + "), 'NULL')"}}}
-		values, err := mustCompile(t, table).ComputeDefault(1, nil, 1)
+		values, err := mustCompile(t, table).ComputeDefault(t.Context(), 1, nil, 1)
 		require.NoError(t, err)
 		if actual := string(values.(column.StringVector).Get(0)); actual != c.expected {
 			t.Errorf("%s is %q, expected %q", c.expression, actual, c.expected)
@@ -66,7 +66,7 @@ func TestNewRowsAndColumnsUseCurrentFunctions(t *testing.T) {
 	}})
 	inserted, err := compiled.Complete(make([]column.Vector, 2), nil, 1, nil)
 	require.NoError(t, err)
-	computed, err := compiled.ComputeDefault(2, nil, 1)
+	computed, err := compiled.ComputeDefault(t.Context(), 2, nil, 1)
 	require.NoError(t, err)
 	for index, values := range append(inserted.Vectors, computed) {
 		if column.GetValues[uint8](values)[0] != 1 {

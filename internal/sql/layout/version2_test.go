@@ -46,7 +46,7 @@ func TestStoredExpressionsKeepValuesOfFormat2(t *testing.T) {
 		table := newTable(test.stored)
 		table.Columns[0].Expression, table.Deduplication.FirstAddedColumnID = test.stored, 1
 		compiled, counts := mustCompile(t, table), column.NewFixed[int8](2)
-		values, err := compiled.ComputeDefault(1, []column.Vector{counts}, 1)
+		values, err := compiled.ComputeDefault(t.Context(), 1, []column.Vector{counts}, 1)
 		require.NoError(t, err)
 		partitions, err := compiled.SplitByPartition(&column.Block{RowCount: 1, Vectors: []column.Vector{3: counts}})
 		require.NoError(t, err)
@@ -64,7 +64,7 @@ func TestTTLKeepsDefaultThatFormat2Wrapped(t *testing.T) {
 	for day, expected := range map[uint16]int64{math.MaxUint16: math.MaxInt64, 1: 86400} {
 		inputs := []column.Vector{column.NewFixed[uint32](1), column.NewFixed(day)}
 		stored := column.NewFixed(uint32(day) * 86400)
-		if actual, err := compiled.ComputeExpiry(&column.Block{RowCount: 1, Vectors: append(inputs, stored)}); actual != expected || err != nil {
+		if actual, err := compiled.ComputeExpiry(t.Context(), &column.Block{RowCount: 1, Vectors: append(inputs, stored)}); actual != expected || err != nil {
 			t.Errorf("day %d: expiry %d and error %v, expected %d", day, actual, err, expected)
 		}
 	}

@@ -2,10 +2,10 @@
 package deletes
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"slices"
-	"sync"
 
 	"lodestone.example/lodestone.git/internal/format/nativeblock"
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -21,7 +21,7 @@ import (
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
-// maximumConditionBytes bounds the memory of a compiled condition, which each node keeps until the delete is finished.
+// maximumConditionBytes bounds the file of a condition, and so the memory of one compilation.
 const maximumConditionBytes = 16 << 20
 
 // storedCondition is the file of a DELETE.
@@ -83,17 +83,23 @@ type Condition struct {
 	columnIDs []schema.ColumnID
 	// types are those of the columns at the version of the delete, and tableTypes the present ones.
 	types, tableTypes []*column.Type
-	// filter can fail on a row. evaluators run it so that such a row does not match.
-	filter     *expr.Program
-	evaluators sync.Pool
+	filter            *expr.Program
+	sizeBytes         int64
 }
 
-// Compile returns the condition of d for the columns of table. content is its file, unless it is an expiry.
-func Compile(table *schema.Table, d schema.Delete, content []byte) (part.RowCondition, error) {
+// expiryColumnBytes estimates the memory of a compiled expiry, which has the layout of the whole table, for each column.
+const expiryColumnBytes = 2 << 10
+
+// Compile returns the condition of d for the columns of table, and its memory. content is its file, unless it is an expiry.
+func Compile(table *schema.Table, d schema.Delete, content []byte) (condition part.RowCondition, sizeBytes int64, err error) {
 	if d.Expiry != nil {
-		return compileExpiry(table, d)
+		return compileExpiry(table, d), int64(expiryColumnBytes * len(table.Columns)), nil
 	}
-	return CompileWithTypes(table, ListColumnsAt(table, d.Version, d.ColumnIDs), content)
+	compiled, err := CompileWithTypes(table, ListColumnsAt(table, d.Version, d.ColumnIDs), content)
+	if err != nil {
+		return nil, 0, err
+	}
+	return compiled, compiled.sizeBytes, nil
 }
 
 // CompileCondition is Compile for a DELETE. table must have columnIDs.
@@ -139,20 +145,17 @@ func CompileWithTypes(table *schema.Table, columns []schema.Column, content []by
 	if err != nil {
 		return nil, err
 	}
-	if c.filter, err = expr.CompileFilter(expression, fields, options); err != nil {
-		return nil, err
-	}
-	program := c.filter
-	if program.CanFail() {
-		isKept := sql.NewCall("if", expression, &sql.Literal{Value: uint64(0)}, &sql.Literal{Value: uint64(1)})
-		program, err = expr.CompileFilter(sql.NewCall("not", sql.NewCall(expr.AcceptFailedRows, isKept)), fields, options)
-	}
-	c.evaluators.New = func() any { return program.NewEvaluator() }
+	c.sizeBytes = int64(len(content)) // The graph refers to the decoded sets.
+	options.Resources = &expr.Resources{Context: context.Background(), Charge: func(changeBytes int) error {
+		c.sizeBytes += int64(changeBytes)
+		return nil
+	}}
+	c.filter, err = expr.CompileFilter(expression, fields, options)
 	return c, err
 }
 
 // CanFail reports whether the value of a row can cause an error. The delete keeps such a row.
-func (c *Condition) CanFail() bool { return c.filter.CanFail() }
+func (c *Condition) CanFail() bool { return c.filter.CanFailOrExceedLimits() }
 
 // ListColumns implements part.RowCondition.
 func (c *Condition) ListColumns() []schema.ColumnID { return c.columnIDs }
@@ -162,16 +165,18 @@ func (c *Condition) ListRangeTypes() []*column.Type { return c.types }
 
 // SelectRanges implements part.RowCondition.
 func (c *Condition) SelectRanges(ranges []part.Ranges, count int) []bool {
-	return selectRanges(c.filter, ranges, count)
+	return rangeAnalysis(c.filter.NewRangeAnalyzer().Analyze).selectRanges(ranges, count)
 }
 
-func selectRanges(filter *expr.Program, ranges []part.Ranges, count int) []bool {
-	verdicts := filter.NewRangeAnalyzer().Analyze(column.MapSlice(ranges, scan.ConvertRanges), count)
-	return column.MapSlice(verdicts, func(verdict expr.Verdict) bool { return verdict != expr.Never })
+// rangeAnalysis is expr.RangeAnalyzer.Analyze.
+type rangeAnalysis func(ranges []expr.Range, count int) []expr.Verdict
+
+func (analyze rangeAnalysis) selectRanges(ranges []part.Ranges, count int) []bool {
+	return column.MapSlice(analyze(column.MapSlice(ranges, scan.ConvertRanges), count), func(verdict expr.Verdict) bool { return verdict != expr.Never })
 }
 
-// SelectRows implements part.RowCondition.
-func (c *Condition) SelectRows(rows *column.Block) ([]uint32, error) {
+// SelectRows implements part.RowCondition. It keeps no evaluator, whose buffers would count against the limit of later rows.
+func (c *Condition) SelectRows(ctx context.Context, rows *column.Block) ([]uint32, error) {
 	rows = &column.Block{RowCount: rows.RowCount, Vectors: slices.Clone(rows.Vectors)}
 	for index, t := range c.types {
 		switch tableType := c.tableTypes[index]; {
@@ -182,10 +187,5 @@ func (c *Condition) SelectRows(rows *column.Block) ([]uint32, error) {
 			rows.Vectors[index], _ = column.Widen(rows.Vectors[index], tableType, t)
 		}
 	}
-	evaluator := c.evaluators.Get().(*expr.Evaluator)
-	selected, err := evaluator.SelectRows(rows, nil)
-	if err == nil {
-		c.evaluators.Put(evaluator)
-	}
-	return selected, err
+	return c.filter.WithResources(expr.NewStoredRowResources(ctx)).NewEvaluator().SelectRows(rows, nil)
 }

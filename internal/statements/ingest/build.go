@@ -10,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/bufferstack"
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -58,8 +59,7 @@ func (s *Service) buildParts(requests []*commitRequest, selections []shard.Selec
 			partBuffers.Put(buffer)
 		}
 	}
-	builder := part.AcquireBuilder()
-	defer builder.Release()
+	builder := part.AcquireBuilder() // It is not reused after a failure, which can be a panic.
 	builder.AllowsInline = len(sources) >= minInlinePartCount && s.config.FormatVersion.Get() >= clusterformat.Version4
 	for _, id := range slices.Sorted(maps.Keys(sources)) {
 		source, start := sources[id], 0
@@ -69,14 +69,18 @@ func (s *Service) buildParts(requests []*commitRequest, selections []shard.Selec
 			buffers = append(buffers, partBuffers.Get())
 		}
 		buffer := buffers[len(buffers)-1]
-		data, err := builder.Build((*buffer)[:start], source.identity, part.CompressionAuto, source.blocks...)
-		if err != nil {
+		var data []byte
+		if err := errcode.CatchPanic("the build of a part", func() (err error) {
+			data, err = builder.Build((*buffer)[:start], source.identity, part.CompressionAuto, source.blocks...)
+			return err
+		}); err != nil {
 			release()
 			return nil, nil, err
 		}
 		*buffer, source.result.Data = data, data[start:]
 		parts = append(parts, source.result)
 	}
+	builder.Release()
 	builtParts.Add(float64(len(parts)))
 	return parts, release, nil
 }

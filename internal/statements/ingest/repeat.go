@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -56,7 +57,7 @@ func (p *partitionRows) isExpired(table *schema.Table) bool {
 	})
 	return !slices.ContainsFunc(p.blocks, func(block *column.Block) bool {
 		vectors := column.MapSlice(indexes, func(index int) column.Vector { return block.Vectors[index] })
-		expiry, err := tableLayout.ComputeExpiry(&column.Block{RowCount: block.RowCount, Vectors: vectors})
+		expiry, err := tableLayout.ComputeExpiry(context.Background(), &column.Block{RowCount: block.RowCount, Vectors: vectors})
 		return err != nil || expiry > time.Now().Unix()
 	})
 }

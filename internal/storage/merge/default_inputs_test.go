@@ -1,6 +1,7 @@
 package merge_test
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
@@ -22,7 +23,7 @@ func (*chainedDefaults) GetDependencies(id schema.ColumnID) []schema.ColumnID {
 	return []schema.ColumnID{id - 1, max(id-2, 1)}
 }
 
-func (d *chainedDefaults) ComputeDefault(id schema.ColumnID, _ []column.Vector, rowCount int) (column.Vector, error) {
+func (d *chainedDefaults) ComputeDefault(_ context.Context, id schema.ColumnID, _ []column.Vector, rowCount int) (column.Vector, error) {
 	d.computedRowCount, d.largestRowCount = d.computedRowCount+rowCount, max(d.largestRowCount, rowCount)
 	return column.NewStrings(slices.Repeat([]string{strings.Repeat("x", d.table.FindColumnByID(id).Type.Length)}, rowCount)...), nil
 }

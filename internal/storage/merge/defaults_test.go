@@ -1,6 +1,7 @@
 package merge_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -19,7 +20,7 @@ type keyDefaults func(keys []uint32) column.Vector
 
 func (keyDefaults) GetDependencies(schema.ColumnID) []schema.ColumnID { return []schema.ColumnID{1} }
 
-func (compute keyDefaults) ComputeDefault(_ schema.ColumnID, inputs []column.Vector, _ int) (column.Vector, error) {
+func (compute keyDefaults) ComputeDefault(_ context.Context, _ schema.ColumnID, inputs []column.Vector, _ int) (column.Vector, error) {
 	return compute(column.GetValues[uint32](inputs[0])), nil
 }
 

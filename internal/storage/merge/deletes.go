@@ -1,14 +1,12 @@
 package merge
 
 import (
-	"math/bits"
+	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
-
-// rowSet is a bitmap of the rows of one source. It is nil while it is empty.
-type rowSet []uint64
 
 // findDeletedRows sets the deletedRows of each source, and returns how many rows the output can lack for deletes.
 func (m *merger) findDeletedRows() (rowCount uint64, err error) {
@@ -24,10 +22,8 @@ func (m *merger) findDeletedRows() (rowCount uint64, err error) {
 	for index := range m.sources {
 		s := &m.sources[index]
 		if err := m.options.Deletes.VisitDeletedRows(m.ctx, m.reader, s.file, beforeGranule, func(row uint64) bool {
-			if s.deletedRows == nil {
-				s.deletedRows, m.hasDeletedRows = make(rowSet, (s.rowCount+63)/64), true
-			}
-			s.deletedRows[row/64] |= 1 << (row % 64)
+			s.deletedRows.Add(row)
+			m.hasDeletedRows = true
 			rowCount++
 			return true
 		}); err != nil {
@@ -38,18 +34,19 @@ func (m *merger) findDeletedRows() (rowCount uint64, err error) {
 	return rowCount, nil
 }
 
+// reportFailedDefault omits the deleted rows, whose values are computed with the others and then discarded.
+func (m *merger) reportFailedDefault(failed part.FailedRow) {
+	index := slices.IndexFunc(m.sources, func(s source) bool { return s.file == failed.File })
+	if m.options.ReportFailedDefault != nil && (index < 0 || !m.sources[index].deletedRows.Has(failed.Index)) {
+		m.options.ReportFailedDefault(failed)
+	}
+}
+
 // listDeletedRows returns the deleted rows of the current segment, as indexes into the vectors of loadColumn.
 func (m *merger) listDeletedRows() (rows []uint32) {
 	start := uint64(0)
 	for index, span := range m.spans {
-		deleted := m.sources[index].deletedRows
-		for word := span.Start / 64; deleted != nil && word*64 < span.End; word++ {
-			for remaining := deleted[word]; remaining != 0; remaining &= remaining - 1 {
-				if row := word*64 + uint64(bits.TrailingZeros64(remaining)); span.Start <= row && row < span.End {
-					rows = append(rows, uint32(start+row-span.Start))
-				}
-			}
-		}
+		rows = m.sources[index].deletedRows.AppendRange(rows, span.Start, span.End, start)
 		start += span.End - span.Start
 	}
 	return rows

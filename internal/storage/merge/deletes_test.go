@@ -27,7 +27,7 @@ func (divisor) SelectRanges(_ []part.Ranges, count int) []bool {
 	return slices.Repeat([]bool{true}, count)
 }
 
-func (d divisor) SelectRows(rows *column.Block) (selected []uint32, _ error) {
+func (d divisor) SelectRows(_ context.Context, rows *column.Block) (selected []uint32, _ error) {
 	for row, value := range column.GetValues[uint32](rows.Vectors[0]) {
 		if value%uint32(d) == 0 {
 			selected = append(selected, uint32(row))
@@ -42,7 +42,13 @@ func (f *fixture) createDeleteOptions(divisors []divisor) merge.Options {
 	table.Version = uint64(len(divisors))
 	return merge.Options{Table: &table, Deletes: &part.Deletes{Version: table.Version, List: func(_ context.Context, _ *part.File, appliedVersion uint64) (deletes []part.Delete, _ error) {
 		for version := appliedVersion; version < table.Version; version++ {
-			deletes = append(deletes, part.Delete{EndVersion: version + 1, Condition: divisors[version]})
+			d := part.Delete{EndVersion: version + 1, Condition: divisors[version]}
+			if (version+uint64(len(f.files)))%2 == 1 { // A borrowed condition must remove the same rows.
+				d.Condition, d.Borrow = nil, func(_ context.Context, use func(part.RowCondition, *part.Reader) error) error {
+					return use(divisors[version], part.NewReader(&table, nil))
+				}
+			}
+			deletes = append(deletes, d)
 		}
 		return deletes, nil
 	}}}

@@ -96,7 +96,7 @@ func (r *Reader) appendComputedColumns(computed []*columnReader, segment *Segmen
 
 // computeDefaults returns the rows of the last column of computed, and the size of those of all its columns.
 func (r *Reader) computeDefaults(computed []*columnReader, segment *Segment, granule int, rows []uint32) (values column.Vector, computedBytes int, err error) {
-	rowCount := len(rows)
+	rowCount, selectedRows := len(rows), rows
 	if rowCount == segment.GetRowCount(granule) && column.IsSequence(rows) {
 		rows = nil
 	}
@@ -116,9 +116,13 @@ func (r *Reader) computeDefaults(computed []*columnReader, segment *Segment, gra
 			}
 			inputs = append(inputs, vectors[id])
 		}
-		if values, err = r.defaults.ComputeDefault(c.ID, inputs, rowCount); err == nil {
-			err = checkVector(c.Column, c.buffer, values, rowCount)
-		}
+		values, err = r.computeColumn(c, &column.Block{RowCount: rowCount, Vectors: inputs}, func(index int, cause error) {
+			if r.ReportFailedDefault != nil {
+				failed := segment.newFailedRow(granule, selectedRows[index], cause)
+				failed.ColumnID = c.ID
+				r.ReportFailedDefault(failed)
+			}
+		})
 		if err != nil {
 			return nil, 0, err
 		}
@@ -128,6 +132,36 @@ func (r *Reader) computeDefaults(computed []*columnReader, segment *Segment, gra
 		}
 	}
 	return values, computedBytes, nil
+}
+
+// computeColumn returns the values of c for inputs. It calls report for each row that fails, and gives it the default value of the type.
+func (r *Reader) computeColumn(c *columnReader, inputs *column.Block, report func(index int, cause error)) (column.Vector, error) {
+	compute := func(inputs *column.Block) (column.Vector, error) {
+		values, err := r.defaults.ComputeDefault(r.Context, c.ID, inputs.Vectors, inputs.RowCount)
+		if err != nil {
+			return nil, err
+		}
+		return values, checkVector(c.Column, c.buffer, values, inputs.RowCount)
+	}
+	values, err := compute(inputs)
+	if err == nil || errcode.Is(err, errcode.MemoryLimitExceeded) && inputs.RowCount > 1 { // visitDefaults then takes fewer rows.
+		return values, err
+	}
+	values = column.NewVector(c.Type)
+	return values, IsolateFailures(r.Context, inputs, func(rows *column.Block, _ int) error {
+		computed, err := compute(rows)
+		if err == nil {
+			values.AppendRange(computed, 0, rows.RowCount)
+		}
+		return err
+	}, func(index int, cause error) error {
+		if errcode.Is(cause, errcode.LogicalError) { // A merge would store the value for good, although a later release can compute it.
+			return cause
+		}
+		column.AppendDefaults(values, c.Type, 1)
+		report(index, cause)
+		return nil
+	})
 }
 
 // granuleRows holds 0, 1, 2 and so on. It is read-only.

@@ -24,6 +24,7 @@ type Segment struct {
 	salt     uint64
 	granules []Granule
 	rowCount int
+	firstRow uint64 // Among the stored rows of file.
 	// boundaries holds the offsets between which the blocks lie. Each column has a dictionary block, which is
 	// empty if the column has no strings, and then one block for each granule. The pages of filters follow.
 	boundaries []int64
@@ -127,6 +128,15 @@ func (s *Segment) GetRowCount(granule int) int { return s.granules[granule].RowC
 
 // GetGranule returns the description of granule.
 func (s *Segment) GetGranule(granule int) Granule { return s.granules[granule] }
+
+// getFirstRow returns the index of the first row of a granule among the stored rows of the file.
+func (s *Segment) getFirstRow(granule int) uint64 {
+	index := s.firstRow
+	for _, earlier := range s.granules[:granule] {
+		index += uint64(earlier.RowCount)
+	}
+	return index
+}
 
 // GetRanges returns one range of the type t for each granule.
 func (s *Segment) GetRanges(id schema.ColumnID, t *column.Type) (Ranges, error) {

@@ -140,6 +140,8 @@ type Snapshot struct {
 	Stale         bool
 	Release       func()
 	ReportCorrupt func(*File, error)
+	// ReportFailedDefault is the field of Reader. It can be nil.
+	ReportFailedDefault func(FailedRow)
 	// KeyBounds, if not nil, is shared by snapshots whose Partitions have the same IDs and bounds.
 	KeyBounds *KeyBoundsCache
 	// Index is the log index up to which the snapshot has files. RowDigest is equal for snapshots of a shard that have the same

@@ -196,6 +196,10 @@ type elementSelector func(elements []uint32, row int) []uint32
 // element. prepare is called once for each block.
 func (b *Builder) selectElements(operands []*Node, prepare func(operands []column.Vector) elementSelector) *Node {
 	b.requireKinds(isArray, operands[0])
+	return b.apply(operands[0].Type, newElementSelection(prepare), operands...)
+}
+
+func newElementSelection(prepare func(operands []column.Vector) elementSelector) graph.Operation {
 	operation := newStatelessOperation(func(operands []column.Vector, rowCount int) (column.Vector, error) {
 		array, selectRow := operands[0].(*column.Array), prepare(operands)
 		offsets, resultOffsets := graph.GetRelativeOffsets(array), make([]uint32, rowCount+1)
@@ -211,7 +215,7 @@ func (b *Builder) selectElements(operands []*Node, prepare func(operands []colum
 		return &column.Array{Offsets: resultOffsets, Elements: array.UsedElements().Gather(kept)}, nil
 	})
 	const elementBytes = 24 // For its index, and its entry in a hash table.
-	return b.apply(operands[0].Type, withElementCost(operation, elementBytes), operands...)
+	return withElementCost(operation, elementBytes)
 }
 
 // bindArraySlice takes a NULL position or count as absent.

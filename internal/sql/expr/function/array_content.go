@@ -2,6 +2,7 @@ package function
 
 import (
 	"bytes"
+	"context"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -10,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/sortkey"
 	"lodestone.example/lodestone.git/internal/sql/cast"
+	"lodestone.example/lodestone.git/internal/sql/expr/graph"
 )
 
 // This file holds the functions that examine the elements of arrays. Each computes one array with a subgraph,
@@ -173,9 +175,13 @@ func (b *Builder) removeNulls(array *Node) *Node {
 }
 
 func (b *Builder) sortArray(array, keys *Node, isDescending bool) *Node {
-	ctx := b.budget.Context()
-	return b.selectElements([]*Node{array, keys}, func(operands []column.Vector) elementSelector {
-		key := []sortkey.Column{{Vector: operands[1].(*column.Array).UsedElements(), Type: keys.Type.Elements[0], Descending: isDescending}}
+	b.requireKinds(isArray, array)
+	return b.apply(array.Type, graph.WithContext(func(ctx context.Context) graph.Operation { return newArraySort(ctx, keys.Type, isDescending) }), array, keys)
+}
+
+func newArraySort(ctx context.Context, keysType *column.Type, isDescending bool) graph.Operation {
+	return newElementSelection(func(operands []column.Vector) elementSelector {
+		key := []sortkey.Column{{Vector: operands[1].(*column.Array).UsedElements(), Type: keysType.Elements[0], Descending: isDescending}}
 		return func(elements []uint32, _ int) []uint32 {
 			slices.SortStableFunc(elements, func(a, b uint32) int {
 				if ctx.Err() != nil {

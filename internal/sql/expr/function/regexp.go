@@ -1,8 +1,11 @@
 package function
 
 import (
+	"context"
+
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/sql/expr/graph"
 )
 
 func listRegexpFunctions() []definition {
@@ -36,14 +39,16 @@ func (b *Builder) requireRegexp(node *Node) *matcher {
 func bindMatch(b *Builder, arguments []*Node) *Node {
 	b.requireKinds(column.Kind.IsString, arguments...)
 	if !arguments[1].IsConstant() {
-		return b.apply(column.UInt8, newVariableMatch(func(pattern string) (func([]byte) bool, error) {
-			expression, err := b.compileVariableRegexp(pattern)
+		return b.apply(column.UInt8, newVariableMatch(func(ctx context.Context, pattern string) (func([]byte) bool, error) {
+			expression, err := compileVariableRegexp(ctx, pattern)
 			return expression.match, err
 		}), arguments...)
 	}
 	expression := b.requireRegexp(arguments[1])
 	prefix, _ := expression.compiled.LiteralPrefix()
-	return b.apply(column.UInt8, newSubstringOperation([]byte(prefix), expression.match), arguments[0])
+	return b.apply(column.UInt8, expression.bindOperation(func(expression *matcher) graph.Operation {
+		return newSubstringOperation([]byte(prefix), expression.match)
+	}), arguments[0])
 }
 
 // getGroup returns the text of a group, which is empty if the group took no part in match.
@@ -56,8 +61,18 @@ func getGroup(value []byte, match []int, group int) []byte {
 
 func (b *Builder) extractGroup(node *Node, expression *matcher, group int) *Node {
 	b.requireKinds(column.Kind.IsString, node)
-	return b.apply(column.String, transformStrings(func(buffer, value []byte) []byte {
-		return append(buffer, getGroup(value, expression.findFrom(value, 0, new(matchBuffer)), group)...)
+	return b.apply(column.String, expression.bindOperation(func(expression *matcher) graph.Operation {
+		return transformStrings(func(buffer, value []byte) []byte {
+			return append(buffer, getGroup(value, expression.findFrom(value, 0, new(matchBuffer)), group)...)
+		})
+	}), node)
+}
+
+// splitWithRegexp is splitStrings for a split that searches with expression.
+func (b *Builder) splitWithRegexp(node *Node, expression *matcher, split func(expression *matcher, parts *column.Strings, value []byte)) *Node {
+	b.requireKinds(column.Kind.IsString, node)
+	return b.apply(column.ArrayOf(column.String), expression.bindOperation(func(expression *matcher) graph.Operation {
+		return newSplitOperation(func(parts *column.Strings, value []byte) { split(expression, parts, value) })
 	}), node)
 }
 
@@ -65,7 +80,7 @@ func (b *Builder) extractGroup(node *Node, expression *matcher, group int) *Node
 func bindExtractAll(b *Builder, arguments []*Node) *Node {
 	expression := b.requireRegexp(arguments[1])
 	group := min(expression.compiled.NumSubexp(), 1)
-	return b.splitStrings(arguments[0], func(parts *column.Strings, value []byte) {
+	return b.splitWithRegexp(arguments[0], expression, func(expression *matcher, parts *column.Strings, value []byte) {
 		var bounds matchBuffer
 		for match := expression.findFrom(value, 0, &bounds); match != nil && match[1] > match[0]; match = b.findNextMatch(expression, value, match[1], &bounds) {
 			parts.Append(getGroup(value, match, group))
@@ -78,7 +93,7 @@ func bindSplitByRegexp(b *Builder, arguments []*Node) *Node {
 		return bindSplit(b, arguments)
 	}
 	expression := b.requireRegexp(arguments[0])
-	return b.splitStrings(arguments[1], func(parts *column.Strings, value []byte) {
+	return b.splitWithRegexp(arguments[1], expression, func(expression *matcher, parts *column.Strings, value []byte) {
 		start := 0
 		var bounds matchBuffer
 		for match := expression.findFrom(value, 0, &bounds); match != nil && match[1] > match[0]; match = b.findNextMatch(expression, value, start, &bounds) {
@@ -132,11 +147,13 @@ func bindRegexpReplace(limit int) binder {
 		if limit < 0 && replacement != "" && len(expression.compiled.FindAllString("\x00\x00", -1)) > 2 {
 			return b.fail(errcode.NotImplemented, "a pattern that matches the empty string everywhere is not supported")
 		}
-		operation := buildStrings(func(operands []column.Vector) rowAppender {
-			values, bounds := readStrings(operands[0]), new(matchBuffer)
-			return func(buffer []byte, row int) []byte {
-				return expression.appendReplaced(buffer, values.get(row), parts, limit, bounds)
-			}
+		operation := expression.bindOperation(func(expression *matcher) graph.Operation {
+			return buildStrings(func(operands []column.Vector) rowAppender {
+				values, bounds := readStrings(operands[0]), new(matchBuffer)
+				return func(buffer []byte, row int) []byte {
+					return expression.appendReplaced(buffer, values.get(row), parts, limit, bounds)
+				}
+			})
 		})
 		return b.apply(column.String, withEstimate(operation, func(operands []column.Vector) int {
 			valueBytes, matchCount := column.MeasureExpanded(operands[0]), operands[0].Len()

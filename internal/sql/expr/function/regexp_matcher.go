@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/sql/expr/graph"
 )
 
 const (
@@ -30,7 +31,7 @@ const (
 
 // matcher is a regular expression whose searches return arbitrary results, quickly, once a context has ended.
 type matcher struct {
-	ctx              context.Context // It is the lifetime of the statement.
+	ctx              context.Context // It is the lifetime of the evaluation.
 	tree             *syntax.Regexp
 	compiled         *regexp.Regexp
 	backtracker      *backtracker // Nil for a long pattern, and for one that comes from a row.
@@ -42,7 +43,7 @@ type matcher struct {
 }
 
 func (b *Builder) compileConstantRegexp(source string) (*matcher, error) {
-	m, err := compileRegexp(b.budget.Context(), source, maximumRegexpBytes)
+	m, err := compileRegexp(context.Background(), source, maximumRegexpBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -54,12 +55,24 @@ func (b *Builder) compileConstantRegexp(source string) (*matcher, error) {
 	return m, nil
 }
 
-// compileVariableRegexp is safe for concurrent use by kernels.
-func (b *Builder) compileVariableRegexp(source string) (*matcher, error) {
-	if err := b.budget.Context().Err(); err != nil {
+// withContext returns m for an evaluation that ends with ctx.
+func (m *matcher) withContext(ctx context.Context) *matcher {
+	copied := *m
+	copied.ctx = ctx
+	return &copied
+}
+
+// bindOperation returns the operation of create, whose matcher ends with the evaluation.
+func (m *matcher) bindOperation(create func(*matcher) graph.Operation) graph.Operation {
+	return graph.WithContext(func(ctx context.Context) graph.Operation { return create(m.withContext(ctx)) })
+}
+
+// compileVariableRegexp compiles the pattern of a row.
+func compileVariableRegexp(ctx context.Context, source string) (*matcher, error) {
+	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	return compileRegexp(b.budget.Context(), source, maximumVariableRegexpBytes)
+	return compileRegexp(ctx, source, maximumVariableRegexpBytes)
 }
 
 func compileRegexp(ctx context.Context, source string, limitBytes int) (*matcher, error) {
@@ -110,7 +123,7 @@ func countInstructions(tree *syntax.Regexp) int {
 // cancellableText is a text that ends with its context.
 type cancellableText struct {
 	*bytes.Reader
-	ctx context.Context // It is the lifetime of the statement.
+	ctx context.Context // It is the lifetime of the evaluation.
 }
 
 func (t cancellableText) ReadRune() (rune, int, error) {

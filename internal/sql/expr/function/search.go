@@ -2,6 +2,7 @@ package function
 
 import (
 	"bytes"
+	"context"
 	"regexp"
 	"slices"
 	"strings"
@@ -156,16 +157,25 @@ func bindLike(ignoresCase bool) binder {
 			return b.call("like", b.call("lower", arguments[0]), b.call("lower", arguments[1]))
 		}
 		if !isConstant {
-			return b.apply(column.UInt8, newVariableMatch(func(text string) (func([]byte) bool, error) {
-				_, matches, err := compile(text, b.compileVariableRegexp)
+			return b.apply(column.UInt8, newVariableMatch(func(ctx context.Context, text string) (func([]byte) bool, error) {
+				_, matches, err := compile(text, func(source string) (*matcher, error) { return compileVariableRegexp(ctx, source) })
 				return matches, err
 			}), arguments...)
 		}
-		pattern, matches, err := compile(text, b.compileConstantRegexp)
-		if err != nil {
+		var expression *matcher // Nil if the pattern needs none.
+		pattern, matches, err := compile(text, func(source string) (_ *matcher, err error) {
+			expression, err = b.compileConstantRegexp(source)
+			return expression, err
+		})
+		switch {
+		case err != nil:
 			return b.Fail(err)
+		case expression == nil:
+			return b.apply(column.UInt8, pattern.newOperation(matches, ignoresCase), arguments[0])
 		}
-		return b.apply(column.UInt8, pattern.newOperation(matches, ignoresCase), arguments[0])
+		return b.apply(column.UInt8, expression.bindOperation(func(expression *matcher) graph.Operation {
+			return pattern.newOperation(expression.match, ignoresCase)
+		}), arguments[0])
 	}
 }
 
@@ -190,20 +200,22 @@ func newMatchOperation(matches func([]byte) bool) graph.Operation {
 }
 
 // newVariableMatch tests each row against its own pattern.
-func newVariableMatch(compile func(pattern string) (func([]byte) bool, error)) graph.Operation {
-	return markBoolean(newFallibleOperation(func(results []uint8, operands []column.Vector) (err error) {
-		values, patterns := readStrings(operands[0]), readStrings(operands[1])
-		var matches func([]byte) bool
-		for row := range results {
-			if row == 0 || !bytes.Equal(patterns.get(row), patterns.get(row-1)) {
-				if matches, err = compile(string(patterns.get(row))); err != nil {
-					return err
+func newVariableMatch(compile func(ctx context.Context, pattern string) (func([]byte) bool, error)) graph.Operation {
+	return graph.WithContext(func(ctx context.Context) graph.Operation {
+		return markBoolean(newFallibleOperation(func(results []uint8, operands []column.Vector) (err error) {
+			values, patterns := readStrings(operands[0]), readStrings(operands[1])
+			var matches func([]byte) bool
+			for row := range results {
+				if row == 0 || !bytes.Equal(patterns.get(row), patterns.get(row-1)) {
+					if matches, err = compile(ctx, string(patterns.get(row))); err != nil {
+						return err
+					}
 				}
+				results[row] = column.ToByte(matches(values.get(row)))
 			}
-			results[row] = column.ToByte(matches(values.get(row)))
-		}
-		return nil
-	}))
+			return nil
+		}))
+	})
 }
 
 // newPrefixBound excludes the intervals without a string that starts with prefix.

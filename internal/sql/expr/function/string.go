@@ -350,9 +350,12 @@ func bindSplit(b *Builder, arguments []*Node) *Node {
 // splitStrings returns the Array(String) of the parts that split appends for each row.
 func (b *Builder) splitStrings(node *Node, split func(parts *column.Strings, value []byte)) *Node {
 	b.requireKinds(column.Kind.IsString, node)
-	t := column.ArrayOf(column.String)
+	return b.apply(column.ArrayOf(column.String), newSplitOperation(split), node)
+}
+
+func newSplitOperation(split func(parts *column.Strings, value []byte)) graph.Operation {
 	operation := graph.Operation{NewKernel: func() graph.Kernel {
-		result := column.NewVector(t).(*column.Array)
+		result := column.NewVector(column.ArrayOf(column.String)).(*column.Array)
 		return func(operands []column.Vector, rowCount int) (column.Vector, error) {
 			result.Truncate(0)
 			values, parts := readStrings(operands[0]), result.Elements.(*column.Strings)
@@ -363,5 +366,5 @@ func (b *Builder) splitStrings(node *Node, split func(parts *column.Strings, val
 			return result, nil
 		}
 	}}
-	return b.apply(t, withGrowth(operation, 5), node) // Each byte can become a part with an offset.
+	return withGrowth(operation, 5) // Each byte can become a part with an offset.
 }

@@ -48,9 +48,6 @@ func NewBudget(ctx context.Context, reservation Reservation, chunkLimitBytes int
 	return &Budget{ctx: ctx, reservation: reservation, chunkLimitBytes: cmp.Or(chunkLimitBytes, DefaultChunkBytes)}
 }
 
-// Context returns the context of the work. A kernel with a long loop can watch it, and return any values once it has ended.
-func (b *Budget) Context() context.Context { return b.ctx }
-
 // LimitWork bounds the total size of the values that are computed from now on, for work that no context may ever end.
 func (b *Budget) LimitWork(limitBytes int) { b.workBytes, b.workLimitBytes = 0, limitBytes }
 

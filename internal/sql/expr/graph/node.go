@@ -10,6 +10,7 @@ package graph
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -25,6 +26,8 @@ type Operation struct {
 	NewKernel func() Kernel
 	// newNestedKernel replaces NewKernel for a kernel that runs a subgraph, within the budget of its caller.
 	newNestedKernel func(*Budget) Kernel
+	// newContextKernel replaces NewKernel in a Runner. See WithContext.
+	newContextKernel func(context.Context) Kernel
 	// EstimateBytes returns the most that the kernel allocates beyond a default value for each row. If it is nil, that is
 	// nothing for a type of fixed size, and otherwise about the size of the operands.
 	EstimateBytes func(operands []column.Vector) int
@@ -41,6 +44,14 @@ type Operation struct {
 	// Monotonicity and Bound support range analysis. Without both, nothing is known about the node.
 	Monotonicity *Monotonicity
 	Bound        func(operands []Interval) Interval
+}
+
+// WithContext returns the operation of create, whose kernel has a long loop. That watches the context of its Runner, and can return any
+// values once it has ended. The context of the compilation would not do, because a stored expression outlives it.
+func WithContext(create func(context.Context) Operation) Operation {
+	operation := create(context.Background())
+	operation.newContextKernel = func(ctx context.Context) Kernel { return create(ctx).NewKernel() }
+	return operation
 }
 
 // Node is a parameter, a constant or an operation on other nodes. It is immutable.

@@ -34,6 +34,8 @@ func newSlot(budget *Budget, node *Node) slot {
 	switch {
 	case node.newNestedKernel != nil:
 		s.kernel = node.newNestedKernel(budget)
+	case node.newContextKernel != nil:
+		s.kernel = node.newContextKernel(budget.ctx)
 	case node.NewKernel != nil:
 		s.kernel = node.NewKernel()
 	default:

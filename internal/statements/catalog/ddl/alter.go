@@ -4,10 +4,10 @@ import (
 	"slices"
 	"strings"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
-	"lodestone.example/lodestone.git/internal/sql/layout"
 )
 
 // alterDefinition applies a command that changes the definition to table, which the caller owns.
@@ -195,25 +195,18 @@ func hasNamePrefix(identifier *sql.Identifier, name string) bool {
 	return false
 }
 
-// ListAddedColumns returns the columns that commands would add to table, if the default of one depends on the row.
-// It returns none if the commands are invalid.
-func ListAddedColumns(table *schema.Table, commands []sql.AlterCommand) []schema.Column {
-	altered := *table
+// PreviewAlter returns the columns and the TTL that commands would give table, or nil if they are invalid.
+func PreviewAlter(table *schema.Table, commands []sql.AlterCommand, formatVersion clusterformat.Source) *schema.Table {
+	altered, hasNewTTL := *table, false
 	for _, command := range commands {
-		if command.Kind != sql.AddColumn && command.Kind != sql.DropColumn {
+		if _, isPartitionOperation := partitionOperations[command.Kind]; isPartitionOperation {
 			continue
 		}
 		if _, err := alterDefinition(&altered, command); err != nil {
 			return nil
 		}
+		hasNewTTL = hasNewTTL || command.Kind == sql.ModifyTTL
 	}
-	compiled, err := layout.Compile(&altered)
-	if err != nil {
-		return nil
-	}
-	added := slices.DeleteFunc(slices.Clone(altered.Columns), func(c schema.Column) bool { return table.HasAssignedColumnID(c.ID) })
-	if !slices.ContainsFunc(added, func(c schema.Column) bool { return len(compiled.GetDependencies(c.ID)) > 0 }) {
-		return nil
-	}
-	return added
+	(&planner{Request: Request{FormatVersion: formatVersion}}).recordFunctionVersions(&altered, table, hasNewTTL)
+	return &altered
 }

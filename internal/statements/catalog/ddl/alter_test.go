@@ -34,7 +34,7 @@ func TestAddedColumnUsesCurrentFunctionsForOlderParts(t *testing.T) {
 	require.NoError(t, err)
 	compiled, err := layout.Compile(table.Definition)
 	require.NoError(t, err)
-	values, err := compiled.ComputeDefault(2, []column.Vector{column.NewFixed[uint8](2)}, 1)
+	values, err := compiled.ComputeDefault(t.Context(), 2, []column.Vector{column.NewFixed[uint8](2)}, 1)
 	require.NoError(t, err)
 	if actual := column.GetValues[uint8](values)[0]; actual != 2 {
 		t.Errorf("default %d for an older part, expected 2 as for a new row", actual)

@@ -99,7 +99,7 @@ func (p *planner) expireRows(statement *ExpireRows) error {
 		return err
 	}
 	added := schema.Delete{
-		Version: table.getLastUsedVersion() + 1, PartitionID: statement.PartitionID, ColumnIDs: compiled.GetTTLColumns(), UnixTime: statement.UnixTime,
+		Version: table.getLastUsedVersion() + 1, PartitionID: statement.PartitionID, ColumnIDs: compiled.ListRequiredTTLColumns(), UnixTime: statement.UnixTime,
 		Expiry: &schema.Expiry{TTL: definition.TTL, FunctionVersion: definition.TTLFunctionVersion, DetachVersions: table.listDetachVersions()},
 	}
 	for _, rollup := range definition.Rollups {

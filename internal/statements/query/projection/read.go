@@ -219,7 +219,7 @@ func (s *Store) newStateSnapshot(c *cache, spans []*span) *part.Snapshot {
 
 // selectRows returns a snapshot with one side of each division. getSide also returns the flags of that side for the shared file.
 func selectRows(source *part.Snapshot, divisions []*division, getSide func(*division) (*part.Partition, []bool)) *part.Snapshot {
-	result := &part.Snapshot{Table: source.Table, Stale: source.Stale, Deletes: source.Deletes, ReportCorrupt: source.ReportCorrupt}
+	result := &part.Snapshot{Table: source.Table, Stale: source.Stale, Deletes: source.Deletes, ReportCorrupt: source.ReportCorrupt, ReportFailedDefault: source.ReportFailedDefault}
 	flagsByFile := map[*part.File][]bool{}
 	for _, d := range divisions {
 		if partition, flags := getSide(d); partition != nil {

@@ -11,7 +11,7 @@ func (w *worker) removeDeletedRows(filter *part.RowFilter) error {
 		w.deleteReader = part.NewReader(w.Snapshot.Table, w.defaults)
 	}
 	g := &w.granule
-	deleted, err := filter.FindRows(w.deleteReader, g.segment, g.index)
+	deleted, err := filter.FindRows(w.ctx, w.deleteReader, g.segment, g.index)
 	if len(deleted) == 0 {
 		return err
 	}

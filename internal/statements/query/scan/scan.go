@@ -232,7 +232,7 @@ func (s *scanner) run(ctx context.Context, threadCount int, newConsumer func() o
 // runTasks returns when the scan has ended, or with isDone false when it has run tasks for maximumDuration.
 func (w *worker) runTasks(ctx context.Context, maximumDuration time.Duration) (isDone bool, err error) {
 	defer w.slot.Release()
-	if w.ctx = ctx; w.Scheduler != nil {
+	if w.ctx, w.granule.reader.Context = ctx, ctx; w.Scheduler != nil {
 		finish, err := w.Scheduler.RegisterWorker(ctx)
 		if err != nil {
 			return true, err

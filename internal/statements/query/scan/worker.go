@@ -54,6 +54,7 @@ func (s *scanner) newWorker() *worker {
 func (w *worker) start(newConsumer func() operator.Consumer) {
 	w.newConsumer, w.evaluators = newConsumer, make([]*expr.Evaluator, len(w.conditions))
 	w.granule = newGranuleReader(part.NewReader(w.Snapshot.Table, w.defaults), w.Columns, w.memory.NewReservation())
+	w.granule.reader.ReportFailedDefault = w.Snapshot.ReportFailedDefault
 	w.granule.reader.Reserve = func(sizeBytes int) error { return w.granule.reservation.Reserve(int(w.granule.readBytes) + sizeBytes) }
 	if w.releaseBuffers = w.granule.reader.BorrowBuffers(); w.cpuTask != nil {
 		w.slot = w.cpuTask.NewWorker()
