@@ -42,10 +42,10 @@ var featureResults = map[string]string{
 // repairedResults are the results of unreadableTables.
 var repairedResults = map[string]string{
 	"SELECT id FROM stuck_ttl": "2",
-	// The condition exceeds its memory limit for row 2, which can therefore be kept.
-	"SELECT id FROM stuck_delete WHERE id != 2": "3",
-	"SELECT * FROM stuck_default":               "2 2 2",
-	"SELECT * FROM stuck_version FINAL":         "1 2 12 12",
+	// The condition exceeds its memory limit for row 2, which is therefore kept.
+	"SELECT id FROM stuck_delete ORDER BY id": "2, 3",
+	"SELECT * FROM stuck_default":             "2 2 2",
+	"SELECT * FROM stuck_version FINAL":       "1 2 12 12",
 }
 
 func flattenResult(result client.Result) string {
@@ -111,6 +111,7 @@ func TestStoredFeaturesOpen(t *testing.T) {
 				checkResults(t, cluster, featureResults)
 			})
 			t.Run(stage+"/backups", func(t *testing.T) { checkRestores(t, cluster) })
+			t.Run(stage+"/unreadable tables", func(t *testing.T) { checkResults(t, cluster, repairedResults) })
 			cluster.FinalizeUpgrade(t)
 			wipeAndRestore(t, cluster)
 		}

@@ -143,15 +143,35 @@ var scenarios = map[string]func(f *fixture, run func(expectedTexts ...string)){
 	"A merge keeps failing": func(f *fixture, run func(...string)) {
 		f.Nodes[0].Query(f.t, "SYSTEM STOP MERGES "+table)
 		f.insertBatches(2)
-		f.Nodes[0].Query(f.t, "ALTER TABLE "+table+" DETACH PARTITION "+evenPartition)
-		f.Nodes[0].Query(f.t, "ALTER TABLE "+table+" ADD COLUMN ratio UInt64 DEFAULT intDiv(1, id)") // It fails in the even partition.
-		f.Nodes[0].Query(f.t, "ALTER TABLE "+table+" ATTACH PARTITION "+evenPartition)
+		f.Nodes[0].Query(f.t, "SYSTEM SYNC REPLICA ON CLUSTER '{cluster}' "+table)
+		paths, err := filepath.Glob(filepath.Join(f.Directory, "s1r?", "tables", "*", "tmp"))
+		require.NoError(f.t, err)
+		for _, path := range paths { // No merge can create its output.
+			require.NoError(f.t, os.Rename(path, path+".moved"))
+		}
 		f.Nodes[0].Query(f.t, "SYSTEM START MERGES "+table)
-		_, err := f.Nodes[0].Execute(f.t, client.Request{Query: "OPTIMIZE TABLE " + table + " PARTITION " + evenPartition + " FINAL"})
+		_, err = f.Nodes[0].Execute(f.t, client.Request{Query: "OPTIMIZE TABLE " + table + " PARTITION " + evenPartition + " FINAL"})
 		require.Contains(f.t, fmt.Sprint(err), "a merge of shard 1 of table "+table)
-		f.Nodes[0].MustExecute(f.t, client.Request{Query: "OPTIMIZE TABLE " + table + " PARTITION " + oddPartition + " FINAL"})
-		run("a merge keeps failing: partition ID " + evenPartition)
+		run("a merge keeps failing: partition ID ")
+		for _, path := range paths {
+			require.NoError(f.t, os.Rename(path+".moved", path))
+		}
 		run("HEALTHY")
+	},
+	"A delete or an expiry cannot advance": func(f *fixture, run func(...string)) {
+		f.Nodes[0].Query(f.t, "SYSTEM STOP MERGES "+table)
+		f.Nodes[0].Query(f.t, fmt.Sprintf("DELETE FROM %s WHERE id < %d", table, batchRowCount))
+		f.isLost = func(batch int) bool { return batch == 0 }
+		f.waitForProblem(admin.Degraded, "cannot advance")
+		run("its merges are stopped", "DELETE WHERE")
+		run("HEALTHY")
+	},
+	"An expression fails for a row": func(f *fixture, run func(...string)) {
+		f.Nodes[0].Query(f.t, "CREATE TABLE ads.texts (text String) ENGINE = MergeTree ORDER BY text TTL parseDateTimeBestEffort(text) + INTERVAL 1 DAY")
+		f.Nodes[0].Query(f.t, "INSERT INTO ads.texts VALUES ('n/a')")
+		f.waitForProblem(admin.Degraded, "the TTL fails")
+		run("the rows for which the TTL fails do not expire")
+		f.Nodes[0].Query(f.t, "DROP TABLE ads.texts")
 	},
 	"A Kafka consumer is paused": func(f *fixture, run func(...string)) {
 		f.startKafkaView()

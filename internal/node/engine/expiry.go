@@ -134,5 +134,5 @@ func (e *Engine) beginExpiry(ctx context.Context, table *schema.Table, nowSecond
 	archiveError := e.archiveRollups(ctx, table) // Without it, only the inserts since the last archive keep their rows.
 	ctx, cancel = context.WithTimeout(ctx, deleteAttemptTimeout)
 	defer cancel()
-	return cmp.Or(e.config.Catalog.Execute(ctx, &ddl.ExpireRows{TableUUID: table.UUID, UnixTime: nowSeconds, IsPeriodic: true}, ""), archiveError)
+	return cmp.Or(e.config.Catalog.Execute(ctx, &ddl.ExpireRows{TableUUID: table.UUID, UnixTime: nowSeconds, IsPeriodic: true, ExaminedVersion: table.Version}, ""), archiveError)
 }

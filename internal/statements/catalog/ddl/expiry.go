@@ -30,8 +30,10 @@ type ExpireRows struct {
 	TableUUID   string
 	PartitionID string // Empty means all.
 	UnixTime    int64
-	// IsPeriodic makes the plan empty unless IsExpiryDue holds.
-	IsPeriodic bool
+	// IsPeriodic makes the plan empty unless IsExpiryDue holds, and the table still has its TTL of ExaminedVersion. The leader has
+	// dropped the parts that have expired as a whole only under that one, and an expiry would leave their inserts in the table.
+	IsPeriodic      bool
+	ExaminedVersion uint64
 }
 
 // DropsOnlyWholeParts reports whether ttl_only_drop_parts is set.
@@ -87,7 +89,7 @@ func (t *Table) IsExpiryDue(nowSeconds int64) bool {
 
 func (p *planner) expireRows(statement *ExpireRows) error {
 	table := p.state.FindTableByUUID(statement.TableUUID)
-	if table == nil || !table.Definition.ExpiresRows || statement.IsPeriodic && !table.IsExpiryDue(statement.UnixTime) {
+	if table == nil || !table.Definition.ExpiresRows || statement.IsPeriodic && (!table.IsExpiryDue(statement.UnixTime) || statement.ExaminedVersion < table.TTLReplacedAt) {
 		return nil
 	}
 	definition := table.Definition
