@@ -96,12 +96,7 @@ func TestOffsetsOutliveViewAndQueue(t *testing.T) {
 	events.send(0, `{"id":0}`, `{"id":0}`)
 	events.send(1, `{"id":0}`)
 	require.NoError(t, f.broker.DeleteRecords("events", 1, 1))
-	commit := kmsg.NewPtrOffsetCommitRequest()
-	commit.Group, commit.Topics = "test", []kmsg.OffsetCommitRequestTopic{
-		{Topic: "events", TopicID: f.broker.TopicInfo("events").TopicID, Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: 2, LeaderEpoch: -1}}},
-	}
-	_, err := commit.RequestWith(t.Context(), events.Client)
-	require.NoError(t, err)
+	events.commitGroupOffset(2)
 	sendToBoth := func() {
 		events.sendNumbered(0, 10, kafkaload.Plain)
 		events.sendNumbered(1, 10, kafkaload.Plain)

@@ -88,7 +88,7 @@ func New(config Config) *Engine {
 		Disk:              config.QueryDisk, Projections: config.Projections, RunFragment: e.runFragment, FormatVersion: config.Host.GetFormatVersion,
 	})
 	e.kafka = kafka.New(kafka.Config{Services: e.getViewServices(), Topology: config.Topology, Node: e.node,
-		PeerClient: config.PeerClient, PeerServer: config.PeerServer, IsLeader: config.Host.IsLeader, Logger: config.Logger})
+		PeerClient: config.PeerClient, PeerServer: config.PeerServer, IsLeader: config.Host.IsLeader, FormatVersion: config.Host.GetFormatVersion, Logger: config.Logger})
 	e.backups = backup.New(backup.Config{Topology: config.Topology, NodeName: config.NodeName, PeerClient: config.PeerClient, PeerServer: config.PeerServer,
 		Catalog: config.Catalog, Host: config.Host, Shards: config.Shards, Destinations: config.BackupDestinations, Logger: config.Logger, ArchiveRollups: e.archiveRollups})
 	measurePartsMethod.Handle(config.PeerServer, e.handleMeasureParts)

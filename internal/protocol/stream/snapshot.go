@@ -109,9 +109,23 @@ func listGaps(closed schema.OffsetSet, partial []schema.OffsetRange, bounds sche
 
 func compareStarts(a, b schema.OffsetRange) int { return cmp.Compare(a.From, b.From) }
 
-// GetTag returns the schema.StreamRange.Tag of the batch that ended at offset, or 0 if it is unknown.
-func (v *View) GetTag(name string, offset uint64) uint32 {
-	return v.snapshot.getTag(GetPlacement(v.catalog, name), name, offset)
+// FindTag returns the lowest end of a batch at or after offset whose schema.StreamRange.Tag is known, with that tag, or two zeros.
+func (v *View) FindTag(name string, offset uint64) (end uint64, tag uint32) {
+	placement := GetPlacement(v.catalog, name)
+	ends := []uint64{v.snapshot.Consumed[name].GetEnd(), placement.GetOpenSegment().From}
+	slices.Sort(ends)
+	for _, end := range ends {
+		if tag := v.snapshot.getTag(placement, name, end); end >= offset && tag != 0 {
+			return end, tag
+		}
+	}
+	return 0, 0
+}
+
+// HasConsumedBefore reports whether the shard has consumed an offset of a stream below offset.
+func (v *View) HasConsumedBefore(name string, offset uint64) bool {
+	consumed := v.snapshot.Consumed[name]
+	return len(consumed) > 0 && consumed[0].From < offset
 }
 
 func (s *Snapshot) getTag(placement Placement, name string, offset uint64) uint32 {

@@ -136,14 +136,17 @@ func TestTagFollowsHighestOffsetAndMove(t *testing.T) {
 	consume(state, newest, older)
 	home := FindShard(table, "s", 0)
 	snapshot := Shard{State: state.Clone(), Table: &manifest.Table{}}.TakeSnapshot(Selector{}, nil)
-	if view := NewView(table, home, snapshot); view.GetTag("s", 20) != 7 || view.GetTag("s", 10) != 0 {
-		t.Errorf("tags %d and %d, expected 7 and 0", view.GetTag("s", 20), view.GetTag("s", 10))
+	for offset, expected := range map[uint64][2]uint64{10: {20, 7}, 20: {20, 7}, 21: {0, 0}} {
+		if end, tag := NewView(table, home, snapshot).FindTag("s", offset); end != expected[0] || uint64(tag) != expected[1] {
+			t.Errorf("offset %d: end %d and tag %d, expected %v", offset, end, tag, expected)
+		}
 	}
 	table.Streams, snapshot.Version = Apply(table.GetStreamCatalog(), 2, []Operation{{Kind: Release, Name: "s", Shard: 3 - home}}), 2
 	table.Streams = Apply(table.Streams, 3, Evidence{Table: &manifest.Table{Streams: table.Streams}, Snapshots: map[int]*Snapshot{home: snapshot}}.PlanBinds())
 	view := NewView(table, 3-home, &Snapshot{})
-	if gaps := view.ListGaps("s"); !slices.Equal(gaps, []schema.OffsetRange{{From: 20, To: Unbounded}}) || view.GetTag("s", 20) != 7 {
-		t.Errorf("the new shard has the gaps %v and tag %d", gaps, view.GetTag("s", 20))
+	end, tag := view.FindTag("s", 20)
+	if gaps := view.ListGaps("s"); !slices.Equal(gaps, []schema.OffsetRange{{From: 20, To: Unbounded}}) || end != 20 || tag != 7 {
+		t.Errorf("the new shard has the gaps %v, and tag %d at offset %d", gaps, tag, end)
 	}
 }
 

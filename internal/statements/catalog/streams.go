@@ -47,6 +47,11 @@ func (c *Catalog) BindStreams(ctx context.Context, tableUUID string, snapshots m
 	return c.commitWithoutWaiting(ctx, nil, plan)
 }
 
+// RecordKafkaPositions commits positions for a topic of a table. Like AlterStreams, it waits for no shard.
+func (c *Catalog) RecordKafkaPositions(ctx context.Context, observed *ddl.Table, topicKey string, positions ddl.KafkaPositions) error {
+	return c.commitWithoutWaiting(ctx, nil, func(state *ddl.State) *ddl.Change { return state.PlanKafkaPositions(observed, topicKey, positions) })
+}
+
 // commitWithoutWaiting commits the change that plan returns, if any, and waits for no group to log it.
 func (c *Catalog) commitWithoutWaiting(ctx context.Context, checkClient func() error, plan func(*ddl.State) *ddl.Change) error {
 	isProposed, err := c.commit(ctx, checkClient, func(state *ddl.State, confirmed confirmation) (*ddl.Change, error) {

@@ -170,7 +170,7 @@ func (c *brokerClient) listOffsets(ctx context.Context, partitions []partitionMe
 }
 
 // fetchGroupOffsets returns the offsets that the group has committed in Kafka, by partition.
-func (c *brokerClient) fetchGroupOffsets(ctx context.Context, groupName string, topic topicMetadata) (map[int32]int64, error) {
+func (c *brokerClient) fetchGroupOffsets(ctx context.Context, groupName string, topic topicMetadata) (map[int32]position, error) {
 	request := kmsg.NewPtrOffsetFetchRequest()
 	request.Group, request.RequireStable = groupName, true
 	request.Topics = []kmsg.OffsetFetchRequestTopic{{Topic: topic.name, Partitions: column.MapSlice(topic.partitions, func(p partitionMetadata) int32 { return p.partition })}}
@@ -178,11 +178,11 @@ func (c *brokerClient) fetchGroupOffsets(ctx context.Context, groupName string, 
 	if err == nil {
 		err = kerr.ErrorForCode(response.ErrorCode)
 	}
-	offsets := map[int32]int64{}
+	offsets := map[int32]position{}
 	for index := 0; err == nil && index < len(response.Topics); index++ {
 		for _, fetched := range response.Topics[index].Partitions {
 			if err = errors.Join(err, kerr.ErrorForCode(fetched.ErrorCode)); fetched.Offset >= 0 {
-				offsets[fetched.Partition] = fetched.Offset
+				offsets[fetched.Partition] = position{uint64(fetched.Offset), convertEpochToTag(fetched.LeaderEpoch)}
 			}
 		}
 	}
@@ -192,8 +192,8 @@ func (c *brokerClient) fetchGroupOffsets(ctx context.Context, groupName string, 
 	return offsets, nil
 }
 
-// findEpochEnd returns the offset at which the leader's log has the first batch of an epoch after epoch.
-func (c *brokerClient) findEpochEnd(ctx context.Context, partition partitionMetadata, epoch int32) (offset uint64, isKnown bool, err error) {
+// findEpochEnd returns the greatest epoch of the leader's log that is at most epoch, and the offset at which it ends. Without a tag, the broker cannot tell.
+func (c *brokerClient) findEpochEnd(ctx context.Context, partition partitionMetadata, epoch int32) (position, error) {
 	request := kmsg.NewPtrOffsetForLeaderEpochRequest()
 	request.ReplicaID, request.Topics = -1, []kmsg.OffsetForLeaderEpochRequestTopic{{
 		Topic:      partition.topic,
@@ -210,10 +210,13 @@ func (c *brokerClient) findEpochEnd(ctx context.Context, partition partitionMeta
 		err = fmt.Errorf("the leader has the epoch %d, but a stored message had %d, so Kafka has been restored from an older state", partition.leaderEpoch, epoch)
 	}
 	if err != nil {
-		return 0, false, fmt.Errorf("check the log of broker %d: %w", partition.leader, err)
+		return position{}, fmt.Errorf("check the log of broker %d: %w", partition.leader, err)
 	}
-	endOffset := response.Topics[0].Partitions[0].EndOffset
-	return uint64(endOffset), endOffset >= 0, nil
+	end := response.Topics[0].Partitions[0]
+	if end.EndOffset < 0 {
+		return position{}, nil
+	}
+	return position{uint64(end.EndOffset), convertEpochToTag(end.LeaderEpoch)}, nil
 }
 
 var errOtherPartitions = errors.New("the response is not about the one requested partition")

@@ -1,15 +1,13 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
@@ -40,6 +38,7 @@ type consumer struct {
 	hasClient atomic.Bool // settings and brokers are set.
 	settings  ddl.KafkaSettings
 	brokers   *brokerClient
+	positions *positionStore
 	readers   map[partitionKey]*partitionReader
 	running   sync.WaitGroup
 	wakeup    chan struct{} // A reader has ended.
@@ -60,6 +59,8 @@ func (c *consumer) run(ctx context.Context) {
 			c.brokers.Close()
 		}
 	}()
+	c.positions = newPositionStore(c)
+	c.running.Go(func() { c.positions.run(ctx) })
 	for ctx.Err() == nil {
 		err, interval := c.createClient(), refreshInterval
 		if err == nil && c.progress != nil {
@@ -160,49 +161,61 @@ func (c *consumer) findRecordedTopic(ctx context.Context, topic topicMetadata) (
 				sql.ResetKafkaTopic, sql.QuoteString(recorded.ID), ddl.GetName(c.input.Table.Definition)),
 		}
 	}
-	startOffsets, err := c.findStartOffsets(ctx, topic, isKnown)
+	started, err := c.findStartOffsets(ctx, topic, isKnown)
 	if err == nil {
 		err = c.input.Catalog.Execute(ctx, &ddl.RecordKafkaTopic{
-			TargetUUID: c.target.Definition.UUID, Key: key, Topic: ddl.KafkaTopic{ID: topic.id, StartOffsets: startOffsets}, IsReset: isKnown,
+			TargetUUID: c.target.Definition.UUID, Key: key, Topic: started, IsReset: isKnown,
 		}, "")
 	}
 	return ddl.KafkaTopic{}, err
 }
 
 // findStartOffsets returns the offsets that another consumer has committed for the group, or else those of kafka_auto_offset_reset.
-func (c *consumer) findStartOffsets(ctx context.Context, topic topicMetadata, isReset bool) ([]int64, error) {
-	if isReset {
-		return c.brokers.listOffsets(ctx, topic.partitions, earliestOffset)
-	}
-	position := earliestOffset
-	if c.settings.StartsAtEnd {
-		position = latestOffset
-	}
-	offsets, listError := c.brokers.listOffsets(ctx, topic.partitions, position)
-	committed, groupError := c.brokers.fetchGroupOffsets(ctx, c.settings.GroupName, topic)
-	for index := range offsets {
-		if offset, isCommitted := committed[int32(index)]; isCommitted {
-			offsets[index] = offset
+// After a reset it returns the starts of the logs.
+func (c *consumer) findStartOffsets(ctx context.Context, topic topicMetadata, isReset bool) (started ddl.KafkaTopic, err error) {
+	timestamp, committed := earliestOffset, map[int32]position{}
+	if !isReset {
+		if committed, err = c.brokers.fetchGroupOffsets(ctx, c.settings.GroupName, topic); err != nil {
+			return started, err
+		}
+		if c.settings.StartsAtEnd {
+			timestamp = latestOffset
 		}
 	}
-	return offsets, errors.Join(listError, groupError)
+	started.ID = topic.id
+	started.StartOffsets, err = c.brokers.listOffsets(ctx, topic.partitions, timestamp)
+	for index := range started.StartOffsets {
+		commit, isCommitted := committed[int32(index)]
+		if isCommitted {
+			started.StartOffsets[index] = int64(commit.offset)
+		}
+		started.StartTags = append(started.StartTags, cmp.Or(commit.tag, convertEpochToTag(topic.partitions[index].leaderEpoch)))
+	}
+	if !c.positions.canStore() {
+		started.StartTags = nil
+	}
+	return started, err
 }
 
-// makeStreamName must never change. It ends with the partition, so that the partitions of a topic take the shards in turn.
-func makeStreamName(groupName string, partition partitionMetadata) string {
-	return fmt.Sprintf("kafka/%.150s/%s/%016x/%d", partition.topic, formatTopicID(partition.topicID),
-		xxh3.HashString(ddl.MakeKafkaTopicKey(groupName, partition.topic)), partition.partition)
+// getStart returns the position at which a partition of topic begins to be read.
+func getStart(topic ddl.KafkaTopic, partition int32) (start position) {
+	if int(partition) < len(topic.StartOffsets) {
+		start.offset = uint64(topic.StartOffsets[partition])
+	}
+	if int(partition) < len(topic.StartTags) {
+		start.tag = topic.StartTags[partition]
+	}
+	return start
 }
 
 func (c *consumer) refreshReader(ctx context.Context, partition partitionMetadata, topic ddl.KafkaTopic, streams *stream.View, savedOffsets map[partitionKey]uint64) {
-	name, startOffset := makeStreamName(c.settings.GroupName, partition), uint64(0)
-	if int(partition.partition) < len(topic.StartOffsets) {
-		startOffset = uint64(topic.StartOffsets[partition.partition])
-	}
+	name := ddl.MakeKafkaStreamName(ddl.MakeKafkaTopicKey(c.settings.GroupName, partition.topic), topic.ID, partition.partition)
+	start, skippedTo := getStart(topic, partition.partition), stream.GetPlacement(c.target.Definition.GetStreamCatalog(), name).SkippedTo
 	var gap schema.OffsetRange
-	for _, candidate := range streams.ListGaps(name) {
-		if gap = candidate; gap.From == 0 && !streams.IsPartialBatch(name, gap) { // A later gap follows stored offsets. A start that was recorded again must not hide it.
-			gap.From = startOffset
+	for _, gap = range streams.ListGaps(name) {
+		// A start that was recorded again must not hide a gap that follows stored offsets.
+		if gap.From == skippedTo && !streams.HasConsumedBefore(name, gap.From) && !streams.IsPartialBatch(name, gap) {
+			gap.From = max(gap.From, start.offset)
 		}
 		if !gap.IsEmpty() {
 			break
@@ -218,9 +231,11 @@ func (c *consumer) refreshReader(ctx context.Context, partition partitionMetadat
 		c.progress.removePartition(partition.partitionKey)
 		return
 	}
-	reader := &partitionReader{consumer: c, progress: c.progress, partition: partition, gap: schema.StreamRange{Name: name, OffsetRange: gap}}
-	if stream.GetPlacement(c.target.Definition.GetStreamCatalog(), name).SkippedTo < gap.From { // SKIP STREAM accepts a truncation.
-		reader.gap.Tag = streams.GetTag(name, gap.From)
+	reader := &partitionReader{
+		consumer: c, progress: c.progress, partition: partition, gap: schema.StreamRange{Name: name, OffsetRange: gap}, start: start, isSkipped: skippedTo >= gap.From,
+	}
+	if !reader.isSkipped {
+		reader.stored.offset, reader.stored.tag = streams.FindTag(name, gap.From)
 	}
 	reader.isPartialBatch = streams.IsPartialBatch(name, gap)
 	reader.savedOffset.Store(gap.From)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -36,6 +37,13 @@ type producerBatch struct {
 	endOffset uint64 // After its last offset.
 }
 
+// throttledError is the answer to a fetch that exceeds a quota. It has a delay and no topics (KIP-219).
+type throttledError struct{ delay time.Duration }
+
+func (e *throttledError) Error() string {
+	return fmt.Sprintf("a quota delays the next fetch by %s", e.delay)
+}
+
 // fetchRange returns about sizeBytes from the start of offsets, and at most messageLimit messages. It does not wait for any, because a broker answers
 // the requests of a connection in order.
 func (c *brokerClient) fetchRange(ctx context.Context, partition partitionMetadata, offsets schema.OffsetRange, sizeBytes, messageLimit int) (*fetchedRange, error) {
@@ -47,6 +55,8 @@ func (c *brokerClient) fetchRange(ctx context.Context, partition partitionMetada
 	requested.FetchOffset, requested.PartitionMaxBytes = int64(min(offsets.From, 1<<63-1)), int32(sizeBytes)
 	// MaxBytes keeps its default, which is no limit. At that limit, kfake omits the list of aborted transactions.
 	request.ReplicaID, request.IsolationLevel, request.SessionEpoch = -1, readCommitted, -1
+	// With a MinBytes of 0, a broker waits only for tiered storage. Before Kafka 3.8, MaxWaitMillis is the timeout of that read.
+	request.MinBytes, request.MaxWaitMillis = 0, int32(requestTimeout.Milliseconds())
 	request.Topics = []kmsg.FetchRequestTopic{{Topic: partition.topic, TopicID: partition.topicID, Partitions: []kmsg.FetchRequestTopicPartition{requested}}}
 	response, err := request.RequestWith(ctx, c.Broker(int(partition.leader)))
 	switch {
@@ -55,6 +65,8 @@ func (c *brokerClient) fetchRange(ctx context.Context, partition partitionMetada
 		err = errOldBroker
 	case response.ErrorCode != 0:
 		err = kerr.ErrorForCode(response.ErrorCode)
+	case len(response.Topics) == 0 && response.ThrottleMillis > 0:
+		err = &throttledError{time.Duration(response.ThrottleMillis) * time.Millisecond}
 	case len(response.Topics) != 1 || len(response.Topics[0].Partitions) != 1:
 		err = errOtherPartitions
 	default:

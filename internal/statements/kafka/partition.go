@@ -46,8 +46,12 @@ type partitionReader struct {
 	*consumer
 	progress  *viewProgress
 	partition partitionMetadata
-	// gap is the offsets that remain to be read, with the tag of the batch before them.
+	// gap is the offsets that remain to be read.
 	gap schema.StreamRange
+	// stored is the end of a stored batch at or after the first start of gap, and start the recorded start of the partition.
+	stored, start position
+	// isSkipped says that gap began at the offset of SKIP STREAM, which accepts every earlier truncation.
+	isSkipped bool
 	// isPartialBatch says that the target has some partitions of the batch with exactly gap. Only that batch adds the others.
 	isPartialBatch bool
 	savedOffset    atomic.Uint64
@@ -73,9 +77,22 @@ func (r *partitionReader) run(ctx context.Context) {
 		r.suspects = schema.OffsetRange{From: r.gap.From, To: r.gap.From + 1}
 	}
 	if err := r.readGap(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, errTurnFailed) {
+		if r.waitForQuota(ctx, err) {
+			return
+		}
 		failureDuration := r.progress.recordOutcome(key, err)
 		wait.Sleep(ctx, min(minimumRetryDelay+failureDuration/2, maximumRetryDelay))
 	}
+}
+
+// waitForQuota reports whether err is the answer to an exceeded quota, which is no failure. If so, it waits for the time that the broker has named.
+func (r *partitionReader) waitForQuota(ctx context.Context, err error) bool {
+	throttled, isThrottled := errors.AsType[*throttledError](err)
+	if isThrottled {
+		r.progress.recordThrottling(r.partition.partitionKey)
+		wait.Sleep(ctx, throttled.delay)
+	}
+	return isThrottled
 }
 
 func (r *partitionReader) readGap(ctx context.Context) error {
@@ -87,7 +104,7 @@ func (r *partitionReader) readGap(ctx context.Context) error {
 		}
 		return err
 	}
-	if err := r.checkTruncation(ctx); err != nil {
+	if err := r.checkPosition(ctx); err != nil {
 		return err
 	}
 	if err := r.compileView(ctx); err != nil {
@@ -97,7 +114,7 @@ func (r *partitionReader) readGap(ctx context.Context) error {
 	for !r.gap.IsEmpty() {
 		isCurrent, err := r.runTurn(ctx)
 		if errors.Is(err, kerr.OffsetOutOfRange) {
-			return r.explainMissingOffset(ctx)
+			return r.explainMissingOffset(ctx, false)
 		}
 		if r.isPartialBatch && errcode.Is(err, stream.ConflictCode) {
 			return r.newPartialBatchError()
@@ -153,6 +170,9 @@ func (r *partitionReader) readBatch(ctx context.Context) (isCurrent bool, err er
 	fetched, err := r.brokers.fetchRange(ctx, r.partition, r.selectOffsets(), r.fetchBytes, messageLimit)
 	if err != nil || fetched.IsEmpty() {
 		admission.Release()
+		if r.waitForQuota(ctx, err) {
+			return false, ctx.Err()
+		}
 		if err == nil {
 			r.expectedBytes, r.backlog = 1, 0
 			if err = r.waitForCommit(); err == nil {
@@ -192,7 +212,7 @@ func (r *partitionReader) readBatch(ctx context.Context) (isCurrent bool, err er
 
 // advance sizes the next fetch by the part of this one that was used.
 func (r *partitionReader) advance(fetched *fetchedRange, counts batchCounts) {
-	r.gap.From, r.gap.Tag = fetched.To, fetched.tag
+	r.gap.From = fetched.To
 	if r.backlog = fetched.endOffset - min(fetched.To, fetched.endOffset); r.backlog < backlogBatchCount*(fetched.To-fetched.From) || r.gap.From < r.suspects.To {
 		r.backlog = 0
 	}
@@ -261,43 +281,4 @@ func (r *partitionReader) readLogBounds(ctx context.Context) (start, end uint64,
 	}
 	r.progress.recordEndOffset(r.partition.partitionKey, uint64(ends[0]))
 	return uint64(starts[0]), uint64(ends[0]), nil
-}
-
-func (r *partitionReader) explainMissingOffset(ctx context.Context) error {
-	switch start, end, err := r.readLogBounds(ctx); {
-	case err != nil:
-		return err
-	case r.gap.From < start:
-		start = min(start, r.gap.To)
-		return &pauseError{
-			cause:  fmt.Sprintf("Kafka has deleted the offsets %d to %d before they were stored", r.gap.From, start-1),
-			action: fmt.Sprintf("To give them up, run %s.", r.formatSkip(start)),
-		}
-	case r.gap.From > end:
-		return r.newTruncationError(end)
-	}
-	return kerr.OffsetOutOfRange // The log has changed since the fetch.
-}
-
-// checkTruncation compares the leader epoch of the last stored offset with the log of the present leader. Each fetch names the
-// epoch of that leader, so no later truncation goes unchecked.
-func (r *partitionReader) checkTruncation(ctx context.Context) error {
-	storedEpoch := convertTagToEpoch(r.gap.Tag)
-	if r.gap.Tag == 0 || storedEpoch == r.partition.leaderEpoch {
-		return nil
-	}
-	endOffset, isKnown, err := r.brokers.findEpochEnd(ctx, r.partition, storedEpoch)
-	if err != nil || !isKnown || endOffset >= r.gap.From {
-		return err
-	}
-	_, _, _ = r.readLogBounds(ctx) // Only for the lag.
-	return r.newTruncationError(endOffset)
-}
-
-func (r *partitionReader) newTruncationError(endOffset uint64) error {
-	return &pauseError{
-		cause: fmt.Sprintf("Kafka has truncated its log: the stored offsets %d to %d are gone, and other messages can take them", endOffset, r.gap.From-1),
-		action: fmt.Sprintf("Produce those other messages again, or insert them. Then run %s, which continues once the log has that offset.",
-			r.formatSkip(r.gap.From)),
-	}
 }

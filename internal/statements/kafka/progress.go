@@ -146,6 +146,11 @@ func (v *viewProgress) recordBatch(key partitionKey, fetched *fetchedRange, coun
 	})
 }
 
+// recordThrottling takes a fetch that has exceeded a quota. The end of the log is then unknown.
+func (v *viewProgress) recordThrottling(key partitionKey) {
+	v.update(key, func(p *partitionProgress) { p.isCurrent = false })
+}
+
 func (v *viewProgress) clearError(p *partitionProgress) {
 	if p.isLogged {
 		v.logger.Info("a Kafka consumer continues", "topic", p.Topic, "partition", p.Partition, "offset", p.Offset)

@@ -25,6 +25,7 @@ import (
 	"sync"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
@@ -44,8 +45,9 @@ type Config struct {
 	PeerClient *peer.Client
 	PeerServer *peer.Server // New registers the handler of turns.
 	// IsLeader reports whether this node leads its shard's group of a table.
-	IsLeader func(tableUUID string) bool
-	Logger   *slog.Logger
+	IsLeader      func(tableUUID string) bool
+	FormatVersion clusterformat.Source
+	Logger        *slog.Logger
 }
 
 // Service runs the consumers of one node. It is safe for concurrent use.

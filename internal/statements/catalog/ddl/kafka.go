@@ -18,6 +18,10 @@ type KafkaTopic struct {
 	ID string `json:"id,omitempty"` // Empty after SYSTEM RESET KAFKA TOPIC.
 	// StartOffsets has the first offset to read in each partition. A later partition starts at 0.
 	StartOffsets []int64 `json:"start_offsets,omitempty"`
+	// StartTags has a schema.StreamRange.Tag for each of StartOffsets: the epoch of the group's commit, or else that of the leader
+	// that has listed the offset. It needs clusterformat.Version5.
+	StartTags []uint32 `json:"start_tags,omitempty"`
+	KafkaPositions
 }
 
 // MakeKafkaTopicKey returns a key of Table.KafkaTopics. A topic name has no slash.

@@ -43,6 +43,7 @@ func (p *planner) alterStreams(table *Table, commands []sql.AlterCommand) error 
 	}
 	var operations []stream.Operation
 	evidence := stream.Evidence{Table: table.BuildGroupTable(1), Snapshots: p.StreamSnapshots}
+	updated := table.clone()
 	for _, command := range commands {
 		planned, err := planStreamCommand(evidence, table.Definition.ShardCount, command)
 		if err != nil {
@@ -51,7 +52,11 @@ func (p *planner) alterStreams(table *Table, commands []sql.AlterCommand) error 
 		if command.Kind == sql.MoveStream && slices.ContainsFunc(operations, func(o stream.Operation) bool { return o.Kind == stream.Release && o.Name == command.Stream }) {
 			return errcode.New(errcode.BadArguments, "the statement moves stream %q more than once", command.Stream)
 		}
-		if operations = append(operations, planned...); planned != nil {
+		endsKafkaPause := command.Kind == sql.SkipStream && updated.removeKafkaPositions(command.Stream, command.Target)
+		if endsKafkaPause {
+			p.change.Tables = []*Table{updated}
+		}
+		if operations = append(operations, planned...); planned != nil || endsKafkaPause {
 			p.describeEffect("ALTER TABLE %s %s", GetName(table.Definition), command.FormatStreamCommand())
 		}
 	}
