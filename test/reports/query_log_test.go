@@ -10,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
@@ -25,16 +26,20 @@ func TestQueryLogRecordsStatementsWithoutSecrets(t *testing.T) {
 		SELECT missing FROM t SETTINGS log_comment = 'http' => error: missing
 		CREATE USER u IDENTIFIED BY 'hidden' => error: CREATE USER
 		SELECT * FROM s3('url', 'key', 'hidden') => error: s3
+		INSERT INTO missing SELECT * FROM remote('host', db.t, 'user', 'hidden') => error: missing
 		CREATE TABLE m (id UInt8) ENGINE = MySQL('host', 'db', 't', 'u', 'hidden') => error: MySQL
 		CREATE TABLE k (id UInt8) ENGINE = Kafka SETTINGS kafka_sasl_password = 'hidden' => error: kafka_
 		CREATE DICTIONARY d (id UInt64) PRIMARY KEY id SOURCE(CLICKHOUSE(TABLE t PASSWORD 'hidden')) LAYOUT(FLAT())
 		DELETE FROM missing WHERE name = 'hidden' => error: missing`)
+	if _, err := node.Execute(t, client.Request{Query: "SELECT {id:UInt64}", Parameters: map[string]string{"id": "hidden"}}); !errcode.Is(err, errcode.BadQueryParameter) {
+		t.Fatalf("invalid parameter: error %v, expected code %d", err, errcode.BadQueryParameter)
+	}
 	require.NoError(t, node.Terminate())
 	require.NoError(t, node.Start(t.Context()))
 	runScript(t, node, `
 		SYSTEM FLUSH LOGS
 		SELECT count() FROM system.query_log WHERE query || exception LIKE '%hid' || 'den%' => 0
-		SELECT count() FROM system.query_log WHERE exception_code != 0 AND exception_code != 242 => 6
+		SELECT count() FROM system.query_log WHERE exception_code != 0 AND exception_code != 242 => 8
 		SELECT log_comment, type, query_kind, written_rows, result_rows, arrayStringConcat(tables) FROM system.query_log WHERE log_comment != '' AND exception_code = 0 ORDER BY ALL => `+
 		`http QueryFinish Insert 2 0 default.t, http QueryFinish Select 0 1 default.t, native QueryFinish Insert 1 0 default.t, native QueryFinish Select 0 1 default.t
 		SELECT type, exception_code FROM system.query_log WHERE query LIKE 'SELECT missing%' => ExceptionBeforeStart 47

@@ -185,7 +185,8 @@ type mutationRow = *tableItem[replica.DeleteStatus]
 // maximumListedMutations is ClickHouse's default of finished_mutations_to_keep.
 const maximumListedMutations = 100
 
-func (e *Engine) listDeletes(tableUUID string) []replica.DeleteStatus {
+// listDeletes shows the conditions only to an admin, because they name the values that are being erased.
+func (e *Engine) listDeletes(tableUUID string, request query.VirtualRead) []replica.DeleteStatus {
 	table := e.config.Catalog.GetState().FindTableByUUID(tableUUID)
 	if table == nil {
 		return nil
@@ -193,6 +194,9 @@ func (e *Engine) listDeletes(tableUUID string) []replica.DeleteStatus {
 	finishedVersion := table.Definition.Deletes.FinishedVersion
 	finishedCount := sort.Search(len(table.Deletes), func(index int) bool { return table.Deletes[index].Version > finishedVersion })
 	statuses := e.config.Host.ListDeletes(tableUUID, table.Deletes[max(finishedCount-maximumListedMutations, 0):], finishedVersion)
+	for index := 0; index < len(statuses) && !request.IsAdmin; index++ {
+		statuses[index].Condition = nil
+	}
 	if cause, hasFailed := e.deleteFailures.Load(tableUUID); hasFailed {
 		for index, status := range statuses {
 			if !status.IsFinished && status.Failure == "" {
@@ -204,7 +208,7 @@ func (e *Engine) listDeletes(tableUUID string) []replica.DeleteStatus {
 }
 
 func (e *Engine) defineMutations() *query.VirtualTable {
-	return newItemTable(e, e.listDeletes,
+	return newFilteredItemTable(e, e.listDeletes,
 		stringColumn("mutation_id", func(r mutationRow) string { return fmt.Sprintf("%010d", r.item.Version) }),
 		stringColumn("command", func(r mutationRow) string { return deletes.Describe(r.item.Delete, r.item.Condition) }),
 		timeColumn("create_time", func(r mutationRow) time.Time { return time.Unix(r.item.UnixTime, 0) }),

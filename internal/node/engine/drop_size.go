@@ -1,40 +1,56 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
-// measureTimeout bounds the wait for a shard. A table must be droppable although none of its groups works, so a silent shard counts as empty.
-const measureTimeout = 2 * time.Second
+const (
+	// measureTimeout bounds the wait for a replica. measureRetryDelay paces the calls to one that is starting.
+	measureTimeout    = 2 * time.Second
+	measureRetryDelay = 50 * time.Millisecond
+	// minimumMeasuredCount replicas include one whose journal has every acknowledged insert.
+	minimumMeasuredCount = 2
+)
 
-// measurePartsMethod answers with the bytes of the attached parts in PartitionID that a replica has.
-var measurePartsMethod = peer.NewMethod[maintenanceRequest, uint64]("engine.measureParts")
+// measureRequest selects the parts that a statement removes.
+type measureRequest struct {
+	TableUUID, PartitionID string
+	IncludesDetached       bool `cbor:",omitempty"` // Only a drop of the table removes them.
+}
 
-func (e *Engine) handleMeasureParts(_ context.Context, request *maintenanceRequest) (*uint64, error) {
-	sizeBytes, err := e.config.Host.MeasureParts(request.TableUUID, request.PartitionID)
+// measurePartsMethod answers with the result of Host.MeasureParts.
+var measurePartsMethod = peer.NewMethod[measureRequest, uint64]("engine.measureParts")
+
+func (e *Engine) handleMeasureParts(_ context.Context, request *measureRequest) (*uint64, error) {
+	sizeBytes, err := e.config.Host.MeasureParts(request.TableUUID, request.PartitionID, request.IncludesDetached)
 	return &sizeBytes, err
 }
 
 // plannedDrop is a table, or one of its partitions, that a statement removes.
 type plannedDrop struct {
-	table       *schema.Table
-	partitionID string
+	table *schema.Table
+	measureRequest
 }
 
 // listDrops returns nothing for a name or a partition that the statement itself will refuse.
 func (x *execution) listDrops(statement sql.Statement) (drops []plannedDrop) {
 	state := x.config.Catalog.GetState()
+	_, isAlter := statement.(*sql.AlterTable)
+	_, isTruncate := statement.(*sql.Truncate)
 	addTable := func(name sql.TableName, partitions ...sql.Partition) {
 		table := state.FindTable(x.qualify(name))
 		if table != nil && table.Definition.View != nil && table.Definition.View.OwnsTarget {
@@ -42,7 +58,7 @@ func (x *execution) listDrops(statement sql.Statement) (drops []plannedDrop) {
 		}
 		for index := 0; table != nil && table.IsStored() && index < len(partitions); index++ {
 			if id, err := ddl.GetPartitionID(table.Definition, partitions[index]); err == nil {
-				drops = append(drops, plannedDrop{table.Definition, id})
+				drops = append(drops, plannedDrop{table.Definition, measureRequest{table.Definition.UUID, id, !isAlter && !isTruncate}})
 			}
 		}
 	}
@@ -65,7 +81,7 @@ func (x *execution) listDrops(statement sql.Statement) (drops []plannedDrop) {
 		}
 	case *sql.AlterTable:
 		for _, command := range node.Commands {
-			if command.Kind == sql.DropPartition {
+			if command.Kind == sql.DropPartition || command.Kind == sql.ReplacePartition {
 				addTable(node.Table, command.Partition)
 			}
 		}
@@ -83,17 +99,46 @@ func (x *execution) checkDropSize(ctx context.Context, statement sql.Statement) 
 	if limitBytes == 0 || drops == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, measureTimeout)
-	defer cancel()
-	return runForEach(drops, func(drop plannedDrop) string { return "table " + ddl.GetName(drop.table).String() }, func(drop plannedDrop) error {
+	return runForEach(drops, func(drop plannedDrop) string {
+		return "table " + x.config.Catalog.GetState().GetDisplayName(drop.table).String()
+	}, func(drop plannedDrop) error {
 		groups := slices.DeleteFunc(listGroups(drop.table), func(group tableShard) bool { return group.shard > x.config.Topology.GetShardCount() })
 		return runForEach(groups, func(group tableShard) string { return fmt.Sprint("shard ", group.shard) }, func(group tableShard) error {
-			request := maintenanceRequest{TableUUID: drop.table.UUID, PartitionID: drop.partitionID}
-			if sizeBytes, err := callAnyReplica(ctx, x.Engine, group.shard, measurePartsMethod, request); err == nil && *sizeBytes > limitBytes {
+			switch sizeBytes, err := x.measureShard(ctx, group.shard, drop.measureRequest); {
+			case sizeBytes > limitBytes:
 				return errcode.New(errcode.DropSizeExceeded, "nothing was dropped, because the statement would remove %s, and %s is %s; to confirm it, add SETTINGS %[2]s = 0",
-					humanize.Bytes(*sizeBytes), settingName, humanize.Bytes(limitBytes))
+					humanize.Bytes(sizeBytes), settingName, humanize.Bytes(limitBytes))
+			case err != nil:
+				return errcode.New(errcode.TableIsReadOnly, "nothing was dropped, because fewer than %d replicas have measured the rows; repeat the statement, "+
+					"or add SETTINGS %s = 0 to drop any size: %w", minimumMeasuredCount, settingName, err)
 			}
 			return nil
 		})
 	})
+}
+
+// measureShard returns the greatest size that a replica reports, and an error if too few have answered for it to cover every acknowledged insert.
+func (x *execution) measureShard(ctx context.Context, shard int, request measureRequest) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, measureTimeout)
+	defer cancel()
+	replicas := x.config.Topology.GetReplicas(shard)
+	sizes := make([]uint64, len(replicas))
+	var measuredCount atomic.Int32
+	errs := wait.RunAll(len(replicas), len(replicas), func(index int) error {
+		for {
+			sizeBytes, err := measurePartsMethod.Call(ctx, x.config.PeerClient, replicas[index].Name, &request)
+			if err == nil {
+				if sizes[index] = *sizeBytes; measuredCount.Add(1) == minimumMeasuredCount {
+					cancel()
+				}
+			}
+			if err == nil || !wait.Sleep(ctx, measureRetryDelay) {
+				return err
+			}
+		}
+	})
+	if measuredCount.Load() < minimumMeasuredCount {
+		return slices.Max(sizes), cmp.Or(errs...)
+	}
+	return slices.Max(sizes), nil
 }

@@ -51,7 +51,7 @@ func (e *Engine) LogStatement(session *Session, statement sql.Statement, startTi
 		ReadRows: result.ReadRows, ReadBytes: result.ReadBytes, WrittenRows: result.WrittenRows, WrittenBytes: result.WrittenBytes,
 		ResultRows: result.ResultRows, PeakMemoryBytes: result.PeakMemoryBytes, IsStale: result.Stale,
 	}
-	describeStatement(&record, statement, session.QueryText, err)
+	describeStatement(&record, statement, session, err)
 	statementsMetric.WithLabelValues(record.Kind, strconv.Itoa(int(record.ErrorCode))).Inc()
 	queryRowsMetric.Add(float64(result.ReadRows))
 	queryBytesMetric.Add(float64(result.ReadBytes))
@@ -76,9 +76,9 @@ func (e *Engine) LogStatement(session *Session, statement sql.Statement, startTi
 }
 
 // describeStatement sets the kind, the text and the error of record. It omits the data of an insert and text that was not parsed. It hides the
-// literals of an erasure, and of a refused statement that can have the credentials of another system.
-func describeStatement(record *querylog.Record, statement sql.Statement, text string, err error) {
-	hidesLiterals := errcode.Is(err, errcode.UnknownFunction)
+// literals of an erasure, and of a statement that has failed before it read a row: any part of that can be the credentials of another system.
+func describeStatement(record *querylog.Record, statement sql.Statement, session *Session, err error) {
+	text, hidesLiterals := session.QueryText, err != nil && record.ReadRows == 0 || errcode.Is(err, errcode.UnknownFunction)
 	switch node := statement.(type) {
 	case nil:
 		text, hidesLiterals = "", true
@@ -96,7 +96,8 @@ func describeStatement(record *querylog.Record, statement sql.Statement, text st
 		record.Text = sql.HideLiterals(text)
 	}
 	if err != nil {
-		if record.ErrorCode, record.Error = int32(errcode.Get(err)), err.Error(); statement == nil || hidesLiterals && sql.HasKeyword(text, "DELETE") {
+		record.ErrorCode, record.Error = int32(errcode.Get(err)), err.Error()
+		if statement == nil || len(session.Parameters) > 0 || hidesLiterals && sql.HasKeyword(text, "DELETE") { // An error can quote any value.
 			record.Error = errcode.Get(err).String()
 		}
 	}

@@ -108,6 +108,12 @@ func (g *Group) GetReadableIndex() (uint64, error) {
 	return 0, errcode.New(errcode.AllReplicasAreStale, "replica %s has not applied its journal yet", name)
 }
 
+// IsRecovering reports whether the replica has lost its journal, and has not received it again.
+func (g *Group) IsRecovering() bool { return g.state.Recovering }
+
+// ListUnappliedEntries returns the journal's entries that the manifest lacks. After a restart they can include acknowledged inserts.
+func (g *Group) ListUnappliedEntries() []*manifest.Entry { return g.log.getAfter(g.manifest.Index()) }
+
 // GetAgreedTime returns the latest time that both the leader's clock and another replica's have reached,
 // or false if this replica does not lead. One wrong clock therefore expires no rows.
 func (g *Group) GetAgreedTime() (time.Time, bool) {

@@ -80,7 +80,7 @@ func (c *Catalog) CheckHealth(ctx context.Context) Health {
 	health.RefusedDefinitions = c.GetState().ListRefusedDefinitions(c.config.CheckRollup)
 	for _, table := range c.GetState().ListTables() {
 		if table.IsTTLSuspended && table.Definition.TTL != "" {
-			health.SuspendedTables = append(health.SuspendedTables, table.Definition.GetQualifiedName())
+			health.SuspendedTables = append(health.SuspendedTables, c.GetState().FormatDisplayName(table.Definition))
 		}
 		if table.IsStored() {
 			health.addStoredExpressions(table.Definition)

@@ -17,7 +17,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/stream"
 	"lodestone.example/lodestone.git/internal/sql"
-	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
 	"lodestone.example/lodestone.git/internal/statements/view"
 )
@@ -269,7 +268,7 @@ func (r *partitionReader) formatSkip(offset uint64) string {
 		offset = r.gap.To
 	}
 	command := sql.AlterCommand{Kind: sql.SkipStream, Stream: r.gap.Name, Target: offset}
-	return fmt.Sprintf("`ALTER TABLE %s %s`", ddl.GetName(r.target.Definition), command.FormatStreamCommand())
+	return fmt.Sprintf("`ALTER TABLE %s %s`", r.input.Catalog.GetState().GetDisplayName(r.target.Definition), command.FormatStreamCommand())
 }
 
 func (r *partitionReader) readLogBounds(ctx context.Context) (start, end uint64, err error) {

@@ -258,8 +258,9 @@ type tableIdentity struct {
 // listTables returns the tables that this node knows.
 func (h *Handler) listTables() []tableIdentity {
 	var tables []tableIdentity
-	for _, table := range h.config.Catalog.ListTables() {
-		tables = append(tables, tableIdentity{table.UUID, table.GetQualifiedName(), table.ShardCount})
+	state := h.config.Catalog.GetState()
+	for _, table := range state.ListStoredTables() {
+		tables = append(tables, tableIdentity{table.UUID, state.FormatDisplayName(table), table.ShardCount})
 	}
 	return tables
 }

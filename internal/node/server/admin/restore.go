@@ -82,7 +82,7 @@ func (r RestoreRequest) selectTables(state *ddl.State) ([]*schema.Table, error) 
 		return state.ListStoredTables(), nil
 	}
 	matches := slices.DeleteFunc(state.ListStoredTables(), func(table *schema.Table) bool {
-		return table.GetQualifiedName() != r.Table && table.Name != r.Table
+		return !slices.Contains([]string{table.GetQualifiedName(), table.Name, state.FormatDisplayName(table), state.GetDisplayName(table).Name}, r.Table)
 	})
 	if len(matches) == 0 {
 		return nil, errcode.New(errcode.UnknownTable, "this node knows no table %q that stores data", r.Table)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/google/uuid"
 
@@ -19,6 +20,20 @@ import (
 
 // InnerTablePrefix and the UUID of a view form the name of the target that it owns.
 const InnerTablePrefix = ".inner_id."
+
+// GetDisplayName returns the name by which users know table: that of the view that owns it, or its own.
+func (s *State) GetDisplayName(table *schema.Table) sql.TableName {
+	if viewUUID, isInner := strings.CutPrefix(table.Name, InnerTablePrefix); isInner && s.tablesByUUID[viewUUID] != nil {
+		return GetName(s.tablesByUUID[viewUUID].Definition)
+	}
+	return GetName(table)
+}
+
+// FormatDisplayName is schema.Table.GetQualifiedName for GetDisplayName.
+func (s *State) FormatDisplayName(table *schema.Table) string {
+	name := s.GetDisplayName(table)
+	return name.Database + "." + name.Name
+}
 
 // QueryDescriber returns the result columns of the query of view over source. It fails if the query reads another table.
 type QueryDescriber func(view, source *schema.Table) ([]column.Field, error)

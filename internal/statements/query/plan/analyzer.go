@@ -344,6 +344,11 @@ func findChangedStatementSetting(outer, inner *settings.Settings) string {
 		return "insert_deduplication_token"
 	case inner.InsertFallbackToken != outer.InsertFallbackToken:
 		return "insert_fallback_token"
+	case inner.InsertStream != outer.InsertStream || inner.InsertStreamFrom != outer.InsertStreamFrom || inner.InsertStreamTo != outer.InsertStreamTo ||
+		inner.InsertStreamIsEmpty != outer.InsertStreamIsEmpty || inner.InsertStreamSourceEnd != outer.InsertStreamSourceEnd:
+		return "insert_stream"
+	case inner.AsyncInsertDeduplicate != outer.AsyncInsertDeduplicate:
+		return "async_insert_deduplicate"
 	case inner.InsertShardID != outer.InsertShardID:
 		return "insert_shard_id"
 	case inner.InsertDeduplicate != outer.InsertDeduplicate:
