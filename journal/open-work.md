@@ -12,7 +12,6 @@
 | An omitted `Date32` is 1970-01-01, where ClickHouse often has 1900-01-01. Old parts compute it when read, so a fix needs a version for each column. | [Formats](../docs/formats.md) |
 | After `ADD COLUMN`, a retry that overtakes its queued copy can fill the new column. `--keep-unproven` can double a moved token. | [The decisions](queue-order-and-forced-restores.md) |
 | After a `DELETE`, `RESTORE` refuses a view that took inserts during its backup. That is common for a live rollup. | [Backups](backups.md) |
-| A leader that stalls in `FindExpiry` across two changes of the TTL could still start an expiry of rows. By reading only. | [Deletes](row-deletes.md) |
 | [DDL starves](bugs/TEST-19.md) on slow disks or cores, so long histories need a tmpfs. Three on a shared disk were stopped without a verdict. `CHECK TABLE` once returned 0 there, which was not reproduced. | Seed 2803002 |
 | Overload can refuse the queries that DDL and archives run, with code 202. Cached aggregate states do not notice a part that is damaged later. | [Dashboards](dashboards.md) |
 | The simulator never abandons a growth, and its random schedules run no periodic review of held files. The discovery above 48 shards has only unit tests. | [Schedules](check-schedules.md), [connections](connection-cost.md) |

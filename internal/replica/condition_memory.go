@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"math"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -69,6 +71,44 @@ func runInSlot(ctx context.Context, slots *semaphore.Weighted, run func() error)
 	}
 	defer slots.Release(1)
 	return run()
+}
+
+// createBorrow returns part.Delete.Borrow for the files of table.
+func (h *Host) createBorrow(table *schema.Table, compile func(context.Context) (part.RowCondition, error)) func(context.Context, func(part.RowCondition, *part.Reader) error) error {
+	return func(ctx context.Context, use func(part.RowCondition, *part.Reader) error) error {
+		return runInSlot(ctx, h.conditionMemory.borrowSlots, func() error {
+			condition, err := compile(ctx)
+			if err != nil {
+				return err
+			}
+			layout, err := h.config.CompileTable(table)
+			if err != nil {
+				return err
+			}
+			return use(condition, part.NewReader(table, layout))
+		})
+	}
+}
+
+// CreateRestoredDelete returns a delete that has followed a backup, for all inserts of the files that a RESTORE imports into table.
+// compile returns its condition and the memory of that, which counts against the budget as that of any other delete.
+func (h *Host) CreateRestoredDelete(ctx context.Context, table *schema.Table, compile func(context.Context) (part.RowCondition, int64, error)) (part.Delete, error) {
+	g, err := h.getGroup(table.UUID)
+	if err != nil {
+		return part.Delete{}, err
+	}
+	condition, sizeBytes, err := compile(ctx)
+	if err != nil {
+		return part.Delete{}, err
+	}
+	return part.Delete{
+		EndVersion: math.MaxUint64, Condition: h.conditionMemory.reserve(condition, sizeBytes),
+		Borrow: h.createBorrow(table, func(ctx context.Context) (part.RowCondition, error) {
+			condition, _, err := compile(ctx)
+			return condition, err
+		}),
+		ReportFailedRow: func(row part.FailedRow) { g.reportFailedRow(restoredConditionID, row) },
+	}, nil
 }
 
 // waitForConditionMemory returns once a condition whose file has sizeBytes fits beside those of the node's unfinished deletes.

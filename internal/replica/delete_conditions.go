@@ -175,20 +175,13 @@ func (g *group) createFileDelete(table *schema.Table, d schema.Delete, partition
 	if d.Expiry == nil { // expireParts reports the rows for which a TTL fails, for as long as it does.
 		result.ReportFailedRow = func(row part.FailedRow) { g.reportFailedRow(d.ConditionID, row) }
 	}
-	if condition != nil {
-		return result
-	}
-	result.Borrow = func(ctx context.Context, use func(part.RowCondition, *part.Reader) error) error {
-		return runInSlot(ctx, g.host.conditionMemory.borrowSlots, func() error {
+	if condition == nil {
+		result.Borrow = g.host.createBorrow(table, func(ctx context.Context) (part.RowCondition, error) {
 			borrowed, _, err := g.compileCondition(ctx, table, d)
 			if err != nil {
-				return errcode.New(errcode.AllReplicasAreStale, "replica %s cannot load the condition of the delete at version %d: %v", g.host.node.Name, d.Version, err)
+				return nil, errcode.New(errcode.AllReplicasAreStale, "replica %s cannot load the condition of the delete at version %d: %v", g.host.node.Name, d.Version, err)
 			}
-			layout, err := g.host.config.CompileTable(table)
-			if err != nil {
-				return err
-			}
-			return use(borrowed, part.NewReader(table, layout))
+			return borrowed, nil
 		})
 	}
 	return result

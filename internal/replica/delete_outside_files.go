@@ -71,8 +71,9 @@ func (g *group) findRetainedVersion(limit uint64) (uint64, error) {
 type DeleteStatus struct {
 	schema.Delete
 	IsFinished bool
-	Condition  []byte   // Nil once the delete is finished.
-	PartNames  []string // Of the parts to which it is not applied yet.
+	// ReadCondition returns the file of an unfinished DELETE, or nil. Those of all deletes together can exceed the memory.
+	ReadCondition func() []byte
+	PartNames     []string // Of the parts to which it is not applied yet.
 	// OlderFileCount counts the files of backups, and those that are set aside, which can have its rows. OlderPath is one of them.
 	OlderFileCount int
 	OlderPath      string
@@ -99,11 +100,16 @@ func (h *Host) ListDeletes(tableUUID string, deletes []schema.Delete, finishedVe
 	}
 	for _, d := range deletes {
 		status := DeleteStatus{Delete: d, IsFinished: d.Version <= finishedVersion}
+		status.ReadCondition = func() (content []byte) {
+			if d.Version > finishedVersion {
+				content, _ = g.conditions.files.Read(d.ConditionID) // The command then lacks its text.
+			}
+			return content
+		}
 		if status.OlderFileCount = sort.Search(len(outside), func(index int) bool { return outside[index].appliedVersion >= d.Version }); status.OlderFileCount > 0 {
 			status.OlderPath = outside[0].path
 		}
 		if !status.IsFinished {
-			status.Condition, _ = g.conditions.files.Read(d.ConditionID) // The command then lacks its text.
 			status.Failure, status.FailureTime = lastFailure.message, lastFailure.time
 			for _, file := range outdated {
 				if file.appliedVersion < d.Version {

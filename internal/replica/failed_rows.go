@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,7 +28,9 @@ const (
 	failedRowsFile = "failed_rows.json"
 	// maximumFailedRowRecords is the count of finished deletes that system.mutations lists.
 	maximumFailedRowRecords = 100
-	failedRowsAction        = `See "An expression fails for a row" in docs/runbook.md.`
+	// restoredConditionID stands for the deletes that a RESTORE has applied, which precede those of the table.
+	restoredConditionID = "restored"
+	failedRowsAction    = `See "An expression fails for a row" in docs/runbook.md.`
 )
 
 // failedRowRecord describes the first failing row of one expression. It has no message, because that can quote the values of a condition.
@@ -130,15 +133,15 @@ func (g *group) listFailedRows() (listed []shard.WorkFailure) {
 	if records == nil || catalog == nil || g.table == nil {
 		return nil
 	}
-	var lastDelete schema.Delete
-	for index := len(catalog.Deletes) - 1; index >= 0 && lastDelete.ConditionID == ""; index-- {
-		lastDelete = catalog.Deletes[index]
+	lastConditionID := restoredConditionID
+	for _, d := range catalog.Deletes {
+		lastConditionID = cmp.Or(d.ConditionID, lastConditionID)
 	}
 	for _, record := range records {
 		if c := g.table.FindColumnByID(record.ColumnID); record.ConditionID == "" && c != nil {
 			listed = append(listed, shard.WorkFailure{IsNotice: true, Action: failedRowsAction, Description: fmt.Sprintf(
 				"column %s has the default value of its type in each older row for which its DEFAULT fails, such as %s", c.Name, record.describeRow())})
-		} else if record.ConditionID != "" && record.ConditionID == lastDelete.ConditionID {
+		} else if record.ConditionID == lastConditionID {
 			listed = append(listed, shard.WorkFailure{Action: failedRowsAction, Description: record.describeKeptRows()})
 		}
 	}

@@ -33,6 +33,7 @@ whose rows were all valid. It still accepted the `Enum8`, which fails in the con
 so no check of the definition alone is exact.
 
 **The scan** was built later, without stopping inserts. If an added default reads a column, the statement first runs one query that computes it for every row
-(`TestAddedDefaultThatFailsForStoredRowIsRefused`). It refuses nothing valid, and costs a read of those columns. It cannot see rows that are detached, arrive during the query,
-or return later: `TestExpectedFailureAddedDefaultFailsForDetachedRow`. Closing that needs a seal of the table and a check in every attach, salvage and load, which is out of
-proportion to a read that fails with its cause.
+(`TestAddedDefaultThatFailsForStoredRowIsRefused`). It refuses nothing valid, and costs a read of those columns. It could not see rows that are detached, arrive during the query, or return later, and one of those broke the reads and merges of the column.
+
+**The final fix** [checks the stored rows](../stored-expressions.md), detached ones included. Any other failing row has the default value of the type, and the status has a notice
+(`TestUncheckedRowsAreKeptAndReported`). A seal of the table, and a check in every attach, salvage and load, would still not repair an existing table.

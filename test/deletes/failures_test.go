@@ -49,6 +49,10 @@ func TestStatementsCheckTheStoredRows(t *testing.T) {
 		"INSERT INTO versions VALUES (1, 1, 'n/a')", "INSERT INTO versions VALUES (1, 2, '12')")
 	f.expectError("ALTER TABLE versions"+addNumber, "before the engine combines it")
 
+	f.run("CREATE TABLE source (text String) ENGINE = MergeTree ORDER BY text", "CREATE TABLE totals (text String, events UInt64) ENGINE = SummingMergeTree ORDER BY text",
+		"CREATE MATERIALIZED VIEW totals_view TO totals AS SELECT text, count() AS events FROM source GROUP BY text", "INSERT INTO source VALUES ('n/a')")
+	f.expectError("DELETE FROM totals WHERE toUInt32(text) = 1", "nothing was deleted")
+
 	// Without a timeout, this check would take hours.
 	f.run("CREATE TABLE slow (size UInt32) ENGINE = MergeTree ORDER BY size", "INSERT INTO slow SELECT 5000000 + number FROM numbers(100000)")
 	f.expectError("DELETE FROM slow WHERE arraySum(arrayMap(x -> sipHash64(x), range(size))) = 1 SETTINGS max_execution_time = 0.2", "max_execution_time")

@@ -210,7 +210,7 @@ func (e *Engine) listDeletes(tableUUID string, request query.VirtualRead) []repl
 func (e *Engine) defineMutations() *query.VirtualTable {
 	return newFilteredItemTable(e, e.listDeletes,
 		stringColumn("mutation_id", func(r mutationRow) string { return fmt.Sprintf("%010d", r.item.Version) }),
-		stringColumn("command", func(r mutationRow) string { return deletes.Describe(r.item.Delete, r.item.Condition) }),
+		stringColumn("command", func(r mutationRow) string { return deletes.Describe(r.item.Delete, r.item.ReadCondition()) }),
 		timeColumn("create_time", func(r mutationRow) time.Time { return time.Unix(r.item.UnixTime, 0) }),
 		stringArrayColumn("parts_to_do_names", func(r mutationRow) []string { return r.item.PartNames }),
 		int64Column("parts_to_do", func(r mutationRow) int { return len(r.item.PartNames) }),

@@ -9,6 +9,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
@@ -65,7 +66,7 @@ func (e *Engine) handleCheckRows(ctx context.Context, request *rowCheckRequest) 
 func (x *execution) checkRows(ctx context.Context, table, altered *schema.Table, check deletes.Check) error {
 	definition, err := json.Marshal(altered)
 	if err == nil {
-		err = x.checkShardCount(table)
+		err = x.storeVisibleRows(ctx, table)
 	}
 	if err != nil {
 		return err
@@ -92,6 +93,22 @@ func (x *execution) checkRows(ctx context.Context, table, altered *schema.Table,
 		}
 		return err
 	})
+}
+
+// storeVisibleRows puts the rows that a query would find in the insert queue, or derive for a view, into the files of table.
+func (x *execution) storeVisibleRows(ctx context.Context, table *schema.Table) error {
+	if err := x.checkShardCount(table); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, x.getDDLTimeout())
+	defer cancel()
+	if err := x.waitForQueue(ctx, table, replica.DrainOptions{}); err != nil {
+		return errcode.New(errcode.TableIsReadOnly, "the insert queues of %s must first be delivered: %v", ddl.GetName(table), err)
+	}
+	if !table.IsRollupTarget() {
+		return nil
+	}
+	return x.archiveRollups(ctx, table)
 }
 
 // checkAlteredExpressions checks the defaults that statement adds, and its TTL. It leaves an invalid statement to the catalog,

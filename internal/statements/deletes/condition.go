@@ -154,6 +154,9 @@ func CompileWithTypes(table *schema.Table, columns []schema.Column, content []by
 	return c, err
 }
 
+// GetSizeBytes returns the memory that c keeps.
+func (c *Condition) GetSizeBytes() int64 { return c.sizeBytes }
+
 // CanFail reports whether the value of a row can cause an error. The delete keeps such a row.
 func (c *Condition) CanFail() bool { return c.filter.CanFailOrExceedLimits() }
 
@@ -175,7 +178,7 @@ func (analyze rangeAnalysis) selectRanges(ranges []part.Ranges, count int) []boo
 	return column.MapSlice(analyze(column.MapSlice(ranges, scan.ConvertRanges), count), func(verdict expr.Verdict) bool { return verdict != expr.Never })
 }
 
-// SelectRows implements part.RowCondition. It keeps no evaluator, whose buffers would count against the limit of later rows.
+// SelectRows implements part.RowCondition.
 func (c *Condition) SelectRows(ctx context.Context, rows *column.Block) ([]uint32, error) {
 	rows = &column.Block{RowCount: rows.RowCount, Vectors: slices.Clone(rows.Vectors)}
 	for index, t := range c.types {
@@ -187,5 +190,5 @@ func (c *Condition) SelectRows(ctx context.Context, rows *column.Block) ([]uint3
 			rows.Vectors[index], _ = column.Widen(rows.Vectors[index], tableType, t)
 		}
 	}
-	return c.filter.WithResources(expr.NewStoredRowResources(ctx)).NewEvaluator().SelectRows(rows, nil)
+	return c.evaluateFilter(ctx, rows)
 }

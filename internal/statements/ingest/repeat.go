@@ -35,7 +35,10 @@ func (r *commitRequest) checkRepeat(selection shard.Selection) error {
 		return errcode.New(shard.VersionPassed, "the TTL can have changed between table versions %d and %d", r.Table.Version, selection.TableVersion)
 	}
 	for _, partition := range r.partitions {
-		if slices.Contains(selection.ExpiredPartitions, partition.id) && !partition.isExpired(r.Table) {
+		if slices.Contains(selection.ExpiredPartitions, partition.id) && !partition.isExpired(r.ctx, r.Table) {
+			if err := r.ctx.Err(); err != nil {
+				return err
+			}
 			return errcode.New(errcode.BadArguments, "these rows were saved already, and have expired in partition ID '%s', "+
 				"but the TTL does not cover them as they would be stored now: use a new insert_deduplication_token to store them again", partition.id)
 		}
@@ -47,7 +50,7 @@ func (r *commitRequest) checkRepeat(selection shard.Selection) error {
 }
 
 // isExpired reports whether the TTL of table covers all rows, with the defaults of this attempt.
-func (p *partitionRows) isExpired(table *schema.Table) bool {
+func (p *partitionRows) isExpired(ctx context.Context, table *schema.Table) bool {
 	tableLayout, err := layout.Get(table)
 	if err != nil || !tableLayout.HasTTL() || p.hasUnexpiredRun {
 		return false
@@ -57,7 +60,11 @@ func (p *partitionRows) isExpired(table *schema.Table) bool {
 	})
 	return !slices.ContainsFunc(p.blocks, func(block *column.Block) bool {
 		vectors := column.MapSlice(indexes, func(index int) column.Vector { return block.Vectors[index] })
-		expiry, err := tableLayout.ComputeExpiry(context.Background(), &column.Block{RowCount: block.RowCount, Vectors: vectors})
+		var expiry int64
+		err := errcode.CatchPanic("a TTL", func() (err error) {
+			expiry, err = tableLayout.ComputeExpiry(ctx, &column.Block{RowCount: block.RowCount, Vectors: vectors})
+			return err
+		})
 		return err != nil || expiry > time.Now().Unix()
 	})
 }

@@ -153,7 +153,7 @@ func (i *Insert) writeRuns() error {
 			return wrapSpillError(err)
 		}
 		spilledBytes.Add(float64(len(i.spill.buffer)))
-		partition.hasUnexpiredRun = !partition.isExpired(i.table)
+		partition.hasUnexpiredRun = !partition.isExpired(i.ctx, i.table)
 		partition.blocks, partition.runs = nil, append(partition.runs, run{path, rowCount})
 	}
 	return nil
