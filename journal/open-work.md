@@ -21,7 +21,7 @@
 
 | Area | Missed or not run | Bottleneck |
 | --- | --- | --- |
-| Older losses | WRONG-81 and part of WRONG-98 hold for attempts that 76083bc has saved. A ten-digit `YYYYMMDDhh` is read as a Unix time. A clone with the original's host names still ends the original's nodes. LOSS-38 for rows that are not visible. | [One rule for each cause](check-histories-and-tests.md#the-rows-of-the-readme-at-76083bc) |
+| Older losses | WRONG-81 and part of WRONG-98 hold for attempts that 76083bc has saved. A ten-digit `YYYYMMDDhh` is read as a Unix time. A clone with the original's host names still ends the original's nodes. | [One rule for each cause](check-histories-and-tests.md#the-rows-of-the-readme-at-76083bc) |
 | The external checker | With `fork` or `three_journals` it reports the deliberate code 117, and reads without rows that salvage holds. `kill_all` with `empty_disk` can wait for `--assume-lost`. | |
 | 120 two-core machines | 55 s in two of three runs, and the p99 of steady inserts and of dashboards. 76083bc did not run on these machines. | [The network's CPU time, and slow machines](time-tables.md#what-stands-in-the-way) |
 | 120 eight-core machines | 100 million rows/s, with or without the queries. No run was verified, and the stall of a frozen zone was not measured again. | [Overload by queries; without them, not traced](time-tables.md#40-shards-of-eight-core-machines). A large merge uses one core. |

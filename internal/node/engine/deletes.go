@@ -195,7 +195,7 @@ func (e *Engine) listDeletes(tableUUID string, request query.VirtualRead) []repl
 	finishedCount := sort.Search(len(table.Deletes), func(index int) bool { return table.Deletes[index].Version > finishedVersion })
 	statuses := e.config.Host.ListDeletes(tableUUID, table.Deletes[max(finishedCount-maximumListedMutations, 0):], finishedVersion)
 	for index := 0; index < len(statuses) && !request.IsAdmin; index++ {
-		statuses[index].Condition = nil
+		statuses[index].ReadCondition = func() []byte { return nil }
 	}
 	if cause, hasFailed := e.deleteFailures.Load(tableUUID); hasFailed {
 		for index, status := range statuses {
