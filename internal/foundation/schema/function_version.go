@@ -1,5 +1,7 @@
 package schema
 
+import "lodestone.example/lodestone.git/internal/foundation/clusterformat"
+
 // A function version selects the values of scalar functions and casts. A release that corrects such a value adds a version.
 // Queries use the current one. A stored expression keeps the version of its DDL statement, because saved rows depend on its values.
 const (
@@ -7,9 +9,19 @@ const (
 	FunctionVersion2 = 2 // Release 9e569eb, and the keys and TTLs of 76083bc.
 	FunctionVersion3 = 3 // Release 76083bc.
 	FunctionVersion4 = 4 // DDL records it from cluster format version 4.
+	FunctionVersion5 = 5 // DDL records it from cluster format version 5.
 
-	CurrentFunctionVersion = FunctionVersion4
+	CurrentFunctionVersion = FunctionVersion5
 )
+
+// GetStoredFunctionVersion returns the version of a new stored expression, which every node of the cluster must compute alike.
+// formatVersion is at least 4.
+func GetStoredFunctionVersion(formatVersion clusterformat.Version) int {
+	if formatVersion < clusterformat.Version5 {
+		return FunctionVersion4
+	}
+	return CurrentFunctionVersion
+}
 
 // GetPartitionFunctionVersion returns the function version of PartitionBy.
 func (t *Table) GetPartitionFunctionVersion() int {

@@ -83,7 +83,7 @@ func (x *execution) planDelete(ctx context.Context, planned *ddl.DeleteRows, com
 		return nil, err
 	}
 	planned.Delete.ColumnIDs = column.MapSlice(resolved.Columns, func(c plan.SourceColumn) schema.ColumnID { return c.ID })
-	if content, err = deletes.Encode(command.Condition, resolved, data); err != nil {
+	if content, err = deletes.Encode(command.Condition, resolved, data, schema.GetStoredFunctionVersion(x.config.Host.GetFormatVersion())); err != nil {
 		return nil, err
 	}
 	condition, err := deletes.CompileCondition(table, planned.Delete.ColumnIDs, content)

@@ -57,8 +57,8 @@ type Options struct {
 	ChecksOverflow bool
 	// FunctionVersion is that of a stored expression. Zero means schema.CurrentFunctionVersion.
 	FunctionVersion int
-	// IsTableExpression sets function.Builder.IsTableExpression. A FunctionVersion implies it.
-	IsTableExpression bool
+	// IsTableExpression sets function.Builder.IsTableExpression. A FunctionVersion implies it, except with IsQueryExpression.
+	IsTableExpression, IsQueryExpression bool
 }
 
 // ErrOverflow is the error of Options.ChecksOverflow.
@@ -189,7 +189,7 @@ func newCompiler(inputs []column.Field, options Options) *compiler {
 	}
 	c.builder.ChecksOverflow = options.ChecksOverflow
 	c.builder.Version = cmp.Or(options.FunctionVersion, schema.CurrentFunctionVersion)
-	c.builder.IsTableExpression = options.IsTableExpression || options.FunctionVersion != 0
+	c.builder.IsTableExpression = options.IsTableExpression || options.FunctionVersion != 0 && !options.IsQueryExpression
 	for _, input := range inputs {
 		c.inputs = append(c.inputs, graph.NewParameter(input.Type))
 	}

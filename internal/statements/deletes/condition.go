@@ -44,9 +44,9 @@ type storedValues struct {
 }
 
 // Encode returns the file for resolved, which the statement has written as where. data has the values that it refers to.
-func Encode(where sql.Expression, resolved *plan.RowCondition, data map[string]plan.Data) ([]byte, error) {
+func Encode(where sql.Expression, resolved *plan.RowCondition, data map[string]plan.Data, functionVersion int) ([]byte, error) {
 	stored := storedCondition{
-		Salt: rand.Text(), Expression: sql.FormatExpression(resolved.Expression), FunctionVersion: schema.CurrentFunctionVersion,
+		Salt: rand.Text(), Expression: sql.FormatExpression(resolved.Expression), FunctionVersion: functionVersion,
 		ColumnNames: column.MapSlice(resolved.Columns, func(c plan.SourceColumn) string { return c.Name }), Text: fmt.Sprintf("%.1000s", sql.FormatExpression(where)),
 	}
 	for _, name := range resolved.DataNames {
@@ -121,10 +121,7 @@ func CompileWithTypes(table *schema.Table, columns []schema.Column, content []by
 	if err := manifest.DecodeValue(content, &stored); err != nil {
 		return nil, err
 	}
-	options := expr.Options{Constants: map[string]expr.Constant{}, Sets: map[string]expr.Set{}}
-	if stored.FunctionVersion != schema.CurrentFunctionVersion {
-		options.FunctionVersion = stored.FunctionVersion
-	}
+	options := expr.Options{Constants: map[string]expr.Constant{}, Sets: map[string]expr.Set{}, FunctionVersion: stored.FunctionVersion, IsQueryExpression: true}
 	for _, values := range stored.Values {
 		fields, block, err := operator.DecodeBlock(values.Block, values.RowCount)
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/sql/expr/graph"
 	"lodestone.example/lodestone.git/internal/sql/expr/jsontext"
@@ -37,7 +38,7 @@ func listJSONFunctions() []definition {
 		defineJSON("JSONExtractInt", column.Int64, newJSONNumberExtraction(column.Int64)),
 		defineJSON("JSONExtractUInt", column.UInt64, newJSONNumberExtraction(column.UInt64)),
 		defineJSON("JSONExtractFloat", column.Float64, newJSONNumberExtraction(column.Float64)),
-		defineJSON("JSONExtractString", column.String, newJSONExtraction(column.String)),
+		defineJSON("JSONExtractString", column.String, mapJSONValues(column.String, column.String, appendJSONOrDefault(column.String))),
 		defineJSON("JSONExtractRaw", column.String, mapJSONValues(column.String, column.String, appendRawJSON)),
 		defineJSON("JSONExtractArrayRaw", texts, mapJSONMembers(texts, column.String, jsontext.Array, func(m jsonMember) {
 			appendRawJSON(nil, m.elements, m.value)
@@ -59,7 +60,12 @@ func listJSONFunctions() []definition {
 		}},
 		{"JSONExtract", 2, variadic, dropsLowCardinality, func(b *Builder, arguments []*Node) *Node {
 			value, t := b.followTypedJSONPath(arguments)
-			return b.apply(t, newJSONExtraction(b.localize(t)), value)
+			localized, readsTicks := b.localize(t), b.readsWholeFloatsAsTicks(t)
+			appendRow := appendJSONOrDefault(localized)
+			return b.apply(t, mapJSONValues(localized, localized, func(extractor *jsontext.Extractor, result column.Vector, value jsontext.Value) {
+				extractor.ReadsWholeFloatsAsTicks = readsTicks
+				appendRow(extractor, result, value)
+			}), value)
 		}},
 		{"JSONExtractKeysAndValues", 2, variadic, dropsLowCardinality, bindJSONKeysAndValues},
 	}
@@ -155,15 +161,21 @@ func mapJSONValues(t, extractedType *column.Type, appendRow func(*jsontext.Extra
 	return withGrowth(operation, growth)
 }
 
-func newJSONExtraction(t *column.Type) graph.Operation {
-	return mapJSONValues(t, t, func(extractor *jsontext.Extractor, result column.Vector, value jsontext.Value) {
+// readsWholeFloatsAsTicks returns jsontext.Extractor.ReadsWholeFloatsAsTicks for an extraction of t.
+func (b *Builder) readsWholeFloatsAsTicks(t *column.Type) bool {
+	lacksTicks := visitTypes(t, func(part *column.Type) bool { return part.Kind != column.KindDateTime64 || part.Scale == 0 })
+	return !lacksTicks && b.omitsCorrection(schema.FunctionVersion5)
+}
+
+func appendJSONOrDefault(t *column.Type) func(*jsontext.Extractor, column.Vector, jsontext.Value) {
+	return func(extractor *jsontext.Extractor, result column.Vector, value jsontext.Value) {
 		if !extractor.Append(result, value) {
 			column.AppendDefaults(result, t, 1)
 		}
-	})
+	}
 }
 
-// newJSONNumberExtraction differs from newJSONExtraction in that true is 0.
+// newJSONNumberExtraction differs from appendJSONOrDefault in that true is 0.
 func newJSONNumberExtraction(t *column.Type) graph.Operation {
 	return mapJSONValues(t, t, func(extractor *jsontext.Extractor, result column.Vector, value jsontext.Value) {
 		if value.GetKind() == jsontext.Bool || !extractor.Append(result, value) {
@@ -207,7 +219,9 @@ func mapJSONMembers(t, extractedType *column.Type, kind jsontext.Kind, appendMem
 func bindJSONKeysAndValues(b *Builder, arguments []*Node) *Node {
 	object, valueType := b.followTypedJSONPath(arguments)
 	t := column.ArrayOf(column.TupleOf(column.String, valueType))
+	readsTicks := b.readsWholeFloatsAsTicks(valueType)
 	return b.apply(t, mapJSONMembers(t, b.localize(valueType), jsontext.Object, func(m jsonMember) {
+		m.extractor.ReadsWholeFloatsAsTicks = readsTicks
 		if fields := m.elements.(*column.Tuple).Fields; m.extractor.Append(fields[1], m.value) {
 			fields[0].(*column.Strings).Append(m.key.Unquote())
 		}

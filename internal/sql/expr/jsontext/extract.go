@@ -8,6 +8,8 @@ type Extractor struct {
 	Append appender
 	// Err is set by Append for a number that overflows a Decimal.
 	Err error
+	// ReadsWholeFloatsAsTicks gives 90.0 as a DateTime64 the value of function version 4, which is that of the integer 90.
+	ReadsWholeFloatsAsTicks bool
 }
 
 type appender = func(destination column.Vector, value Value) bool
@@ -71,7 +73,7 @@ func (e *Extractor) newValueAppender(t *column.Type) appender {
 	case kind.IsString():
 		return newStringAppender(t)
 	}
-	return newParsingAppender(t)
+	return e.newParsingAppender(t)
 }
 
 // newArrayAppender returns an appender that refuses an array with elements of which none is valid.

@@ -113,7 +113,7 @@ func newStringAppender(t *column.Type) appender {
 }
 
 // newParsingAppender returns the appender for a date, a time, an enum, a UUID or an address.
-func newParsingAppender(t *column.Type) appender {
+func (e *Extractor) newParsingAppender(t *column.Type) appender {
 	parseText := textvalue.NewParser(t, textvalue.Options{TimeSyntax: cast.Mode(0).GetTimeSyntax(t)})
 	parseNumber, appendTicks := textvalue.NewParser(t, textvalue.Options{NumberLiteral: true}), newIntegerAppender(column.Int64)
 	return func(destination column.Vector, value Value) bool {
@@ -128,7 +128,11 @@ func newParsingAppender(t *column.Type) appender {
 		case kind == Int64 && t.Kind == column.KindDateTime64:
 			return appendTicks(destination, value)
 		case kind == Int64 && (t.Kind == column.KindDateTime || t.Kind.IsEnum()), kind == Double && t.Kind == column.KindDateTime64:
-			return parseNumber(destination, value.AppendNormalized(nil)) == nil
+			text := value.AppendNormalized(nil)
+			if kind == Double && !e.ReadsWholeFloatsAsTicks && !bytes.ContainsAny(text, ".e") {
+				text = append(text, ".0"...)
+			}
+			return parseNumber(destination, text) == nil
 		}
 		return false
 	}

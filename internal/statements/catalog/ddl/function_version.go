@@ -7,7 +7,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/expr"
 )
 
-// recordFunctionVersions gives the expressions that a statement has added to table the current function version. previous is
+// recordFunctionVersions gives the expressions that a statement has added to table the latest function version that it may store. previous is
 // empty for a new table. Before cluster format version 4, they keep the versions that the previous release gives them,
 // and a TTL drops only whole parts.
 func (p *planner) recordFunctionVersions(table, previous *schema.Table, hasNewTTL bool) {
@@ -17,15 +17,17 @@ func (p *planner) recordFunctionVersions(table, previous *schema.Table, hasNewTT
 	if p.FormatVersion.Get() < clusterformat.Version4 {
 		return
 	}
+	version := schema.GetStoredFunctionVersion(p.FormatVersion.Get())
 	if hasNewTTL && table.TTL != "" {
-		table.TTLFunctionVersion, table.ExpiresRows = schema.CurrentFunctionVersion, !DropsOnlyWholeParts(table)
+		table.TTLFunctionVersion, table.ExpiresRows = version, !DropsOnlyWholeParts(table)
 	}
 	if table.PartitionBy != nil && previous.PartitionBy == nil {
-		table.PartitionFunctionVersion = schema.CurrentFunctionVersion
+		table.PartitionFunctionVersion = version
 	}
 	for index, added := range table.Columns {
-		if added.Expression != "" && previous.FindColumnByID(added.ID) == nil {
-			table.Columns[index].FunctionVersion = schema.CurrentFunctionVersion
+		// modifyColumn gives a new default the current version.
+		if added.Expression != "" && previous.FindColumnByID(added.ID) == nil || added.FunctionVersion > version {
+			table.Columns[index].FunctionVersion = version
 		}
 	}
 }

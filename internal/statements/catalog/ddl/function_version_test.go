@@ -34,3 +34,14 @@ func TestExpressionsKeepFunctionVersionOfTheirStatement(t *testing.T) {
 	checkOutdatedClauses(applyStatements(t, state, clusterformat.Version4, 1,
 		"ALTER TABLE t MODIFY TTL "+time, "ALTER TABLE t ADD COLUMN b UInt32 DEFAULT toUnixTimestamp(d, 'Europe/Berlin')"), keys...)
 }
+
+func TestFunctionVersion5WaitsForFinalization(t *testing.T) {
+	const time = "JSONExtract(s, 'DateTime64(3)')"
+	for formatVersion, expectedCount := range map[clusterformat.Version]int{clusterformat.Version4: 0, clusterformat.Version5: 4} {
+		state := applyStatements(t, NewState(), formatVersion, 1, "CREATE TABLE t (s String, a DateTime64(3) DEFAULT "+time+", b DateTime64(3)) "+
+			"PARTITION BY toYear("+time+") ORDER BY s TTL "+time, "ALTER TABLE t MODIFY COLUMN b DEFAULT "+time)
+		if encoded := string(encodeJSON(state.ListStoredTables()[0])); strings.Count(encoded, `function_version":5`) != expectedCount {
+			t.Errorf("format version %d: expected function version 5 in %d expressions of %s", formatVersion, expectedCount, encoded)
+		}
+	}
+}

@@ -86,7 +86,7 @@ func (p *planner) createView(statement *sql.CreateView) error {
 	view := &schema.Table{
 		// An owned target takes p.UUID, which balances the leaders of stored tables.
 		UUID: uuid.NewSHA1(uuid.Nil, []byte(p.UUID)).String(), Database: name.Database, Name: name.Name, Engine: schema.MaterializedView,
-		Comment: statement.Comment, View: &schema.View{SourceUUID: source.UUID, Query: query, FunctionVersion: schema.CurrentFunctionVersion},
+		Comment: statement.Comment, View: &schema.View{SourceUUID: source.UUID, Query: query, FunctionVersion: schema.GetStoredFunctionVersion(p.FormatVersion.Get())},
 	}
 	fields, err := p.DescribeQuery(view, source)
 	if err != nil {

@@ -252,12 +252,22 @@ func (a *analyzer) newProjection(name string, pipeline *Pipeline) (*Projection, 
 	for index, t := range types {
 		p.StateTable.Columns = append(p.StateTable.Columns, schema.Column{ID: schema.ColumnID(index + 1), Name: strconv.Itoa(index + 1), Type: t})
 	}
-	description := fmt.Sprintf("%d %d %q %v %q %q %q %q %q", projectionFormatVersion, schema.CurrentFunctionVersion, p.Source.Table.UUID, p.Source.Inserts,
+	description := fmt.Sprintf("%d %d %q %v %q %q %q %q %q", projectionFormatVersion, a.findOldestFunctionVersion(p.RowSteps), p.Source.Table.UUID, p.Source.Inserts,
 		formatExpressions(inlined.conditions), formatExpressions(inlined.keys), inlined.calls, types,
 		column.MapSlice(p.Source.Columns, func(c SourceColumn) string { return fmt.Sprint(c.ID, c.Type) }))
 	p.ID = fmt.Sprintf("%x", xxh3.HashString128(description).Bytes())
 	p.StateTable.UUID, p.StateTable.NextColumnID = p.ID, schema.ColumnID(len(types)+1)
 	return p, nil
+}
+
+// findOldestFunctionVersion returns the first version with projections if steps have the present values in it. An upgrade then keeps their states.
+func (a *analyzer) findOldestFunctionVersion(steps []Step) int {
+	expressions, options := listExpressions(steps), a.host.GetExpressionOptions()
+	options.FunctionVersion, options.IsQueryExpression = schema.FunctionVersion4, true
+	if program, err := expr.CompileAll(expressions, a.listInputs(expressions), options); err != nil || len(program.ListOutdatedFunctions()) > 0 {
+		return schema.CurrentFunctionVersion
+	}
+	return schema.FunctionVersion4
 }
 
 func formatExpressions(expressions []sql.Expression) []string {
