@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
 func TestShortcutsChangeNoAnswer(t *testing.T) {
@@ -34,6 +36,23 @@ func TestShortcutsChangeNoAnswer(t *testing.T) {
 			"SELECT signed FROM sums WHERE k = 1": "Int64", "SELECT unsigned FROM sums WHERE k = 2": "UInt64", "SELECT signed FROM sums WHERE k = 4": "Int64",
 		})
 		expectResult(t, node, "SELECT * FROM sums WHERE k = 3", "3 9223372036854775807 18446744073709551615")
+	})
+
+	// The archive writes the targets in order, and the second takes long enough for the drop to overlap it in most runs.
+	t.Run("an archive follows a dropped column of a target", func(t *testing.T) {
+		runAll(t, node, "CREATE TABLE ids (id UInt32) ORDER BY id", "CREATE TABLE first (id UInt32) ORDER BY id", "CREATE TABLE last (id UInt32, unused UInt8) ORDER BY id",
+			"CREATE MATERIALIZED VIEW first_view TO first AS SELECT id FROM ids",
+			"CREATE MATERIALIZED VIEW second ENGINE = MergeTree ORDER BY hash AS SELECT toString(cityHash64(arrayJoin(range(id)))) AS hash FROM ids",
+			"CREATE MATERIALIZED VIEW last_view TO last AS SELECT id FROM ids", "INSERT INTO ids VALUES (1000000)")
+		result := make(chan error, 1)
+		go func() {
+			_, err := node.ExecuteWithRetries(t, client.Request{Query: "ALTER TABLE first FREEZE WITH NAME 'overlap'"})
+			result <- err
+		}()
+		node.WaitForResult(t, "SELECT count() FROM system.parts WHERE table = 'first'", "1")
+		runQuery(t, node, "ALTER TABLE last DROP COLUMN unused")
+		require.NoError(t, <-result)
+		expectResult(t, node, "SELECT (SELECT count() FROM first), (SELECT count() FROM second), count() FROM last", "1 1000000 1")
 	})
 
 	t.Run("a replacement shows the rows of its source", func(t *testing.T) {
@@ -85,4 +104,12 @@ func TestShortcutsChangeNoAnswer(t *testing.T) {
 			expectResult(t, stopped, "SELECT sum(id) FROM orders SETTINGS read_scope = 'replica', force_optimize_projection = 1", step.expectedSum)
 		}
 	})
+}
+
+// WRONG-215: an aggregation that skips the combining of rows shows a key whose sums are 0.
+func TestExpectedFailureZeroSumsDependOnPlan(t *testing.T) {
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	runAll(t, node, "CREATE TABLE balances (id UInt8, amount Int64) ENGINE = SummingMergeTree ORDER BY id", "INSERT INTO balances VALUES (1, 5), (1, -5), (2, 7)")
+	expectResult(t, node, "SELECT id, amount FROM balances", "2 7")
+	expectResult(t, node, "SELECT id, sum(amount) FROM balances GROUP BY id ORDER BY id", "1 0, 2 7")
 }

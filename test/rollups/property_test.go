@@ -88,9 +88,10 @@ func (g generator) generateView(name, source string) (statement, query string) {
 	key := g.pick("toStartOfHour", "toStartOfDay", "toStartOfTenMinutes") + "(at" + g.pickZoneArgument() + ")"
 	statement = fmt.Sprintf("CREATE MATERIALIZED VIEW %s (is_split UInt8, campaign UInt8, period %s, row_count UInt64, value %s%s) ENGINE = %s ORDER BY (is_split, campaign, period) "+
 		"AS SELECT is_split, campaign, %s AS period, toUInt64(count()) AS row_count, %s AS value FROM %s GROUP BY is_split, campaign, period",
-		name, g.pickTimeType(), typeName, extra, engine, key, expression, source)
+		name, g.pick("DateTime", g.pickTimeType()), typeName, extra, engine, key, expression, source)
 	condition := g.pick("1", "period >= '2027-03-02 00:00:00'", "toHour(period) < 12")
-	return statement, fmt.Sprintf("SELECT campaign, toDate(period) AS date, %s FROM %s %s WHERE %s AND %%s GROUP BY campaign, date ORDER BY campaign, date", read, name, final, condition)
+	return statement, fmt.Sprintf("SELECT campaign, toDate(period) AS date, toHour(period) < 3 AS is_night, %s FROM %s %s WHERE %s AND %%s "+
+		"GROUP BY campaign, date, is_night ORDER BY campaign, date, is_night", read, name, final, condition)
 }
 
 // The source has each row twice: in one insert, and in many inserts into both shards, before and after an archive.
@@ -99,8 +100,8 @@ func TestAcceptedViewIsIndependentOfBatches(t *testing.T) {
 	node := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes[0]
 	runSeeds(t, func(t *testing.T, g generator, database string) {
 		source := database + ".events"
-		runAll(t, node, "CREATE DATABASE "+database, fmt.Sprintf("CREATE TABLE %s (is_split UInt8, campaign UInt8, at %s, is_click Bool, micros UInt32, delta Int32, "+
-			"optional Nullable(Int32), price Decimal(18, 2), ratio Float64) ORDER BY campaign", source, g.pickTimeType()))
+		runAll(t, node, "CREATE DATABASE "+database, fmt.Sprintf("CREATE TABLE %s (is_split UInt8, campaign UInt8, at DateTime('%s'), is_click Bool, micros UInt32, delta Int32, "+
+			"optional Nullable(Int32), price Decimal(18, 2), ratio Float64) ORDER BY campaign", source, g.pick(zones...)))
 		statements := map[string]string{} // By query.
 		for index := range viewCount {
 			statement, query := g.generateView(fmt.Sprint(database, ".view", index), source)

@@ -100,6 +100,10 @@ func (e *Engine) writeArchive(ctx context.Context, request *maintenanceRequest) 
 			}
 		}
 		if err != nil {
+			// The query of the archive names the columns that target had when this attempt began.
+			if current, _ := e.findDefinition(target.UUID); current != nil && current.FenceVersion > target.Version && !errcode.IsRetryable(err) {
+				err = errcode.New(errcode.TableIsReadOnly, "its columns have changed meanwhile: %v", err)
+			}
 			return fmt.Errorf("store the rows of a view in %s: %w", ddl.GetName(target), err)
 		}
 	}

@@ -27,7 +27,9 @@ CREATE TABLE exact.lines (campaign UInt8, gross Decimal(18, 2), at DateTime('Ame
 ENGINE = MergeTree ORDER BY campaign;
 INSERT INTO exact.lines VALUES (1, 1, '2027-03-01 22:30:00', [1, 2]), (3, 1, '2027-03-01 22:30:00', []), (3, 1, '2027-03-01 22:30:00', []);
 SELECT sum(net), avg(net), sum(net * 2), sum(half_net) FROM exact.lines;
-SELECT campaign, sum(gross) FROM exact.lines GROUP BY ROLLUP(currency, campaign) ORDER BY ALL;
+SELECT currency, campaign, sum(gross) FROM exact.lines GROUP BY ROLLUP(currency, campaign) ORDER BY ALL;
+SELECT currency, grouping(currency), count() FROM exact.lines GROUP BY GROUPING SETS ((currency), (campaign)) ORDER BY ALL;
+SELECT currency, campaign, count() FROM exact.lines GROUP BY currency, campaign WITH TOTALS ORDER BY ALL;
 SELECT currency, count() FROM exact.lines WHERE campaign = 9 GROUP BY ALL;
 SELECT campaign, owner, grouping(owner), count() FROM exact.lines GROUP BY GROUPING SETS ((campaign), (owner)) ORDER BY ALL;
 SELECT pair, count() FROM exact.lines GROUP BY ROLLUP(pair) ORDER BY 1;
@@ -53,3 +55,6 @@ INSERT INTO exact.rate_rows VALUES (1, '2027-03-02 03:30:00');
 CREATE DICTIONARY exact.rates (id UInt64, since DateTime) PRIMARY KEY id SOURCE(CLICKHOUSE(DB 'exact' TABLE 'rate_rows')) LAYOUT(HASHED()) LIFETIME(0);
 SELECT toDate(dictGetOrDefault('exact.rates', 'since', number + 1, toDateTime(90000, 'America/New_York'))) FROM numbers(2);
 DROP DATABASE exact;
+
+-- A JSON float is in seconds, also without a fraction.
+SELECT JSONExtract('[90.0, 90.5, 90, -5.0, 2e7, 20270301.0, 1700000000.0]', 'Array(DateTime64(3))'), JSONExtractKeysAndValues('{"at": 90.0}', 'DateTime64(6)');

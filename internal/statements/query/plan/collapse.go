@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -8,7 +9,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
-	"lodestone.example/lodestone.git/internal/sql/cast"
 )
 
 // No merge combines the rows of a table that IsCollapsing, because the identity of a part counts its rows. A query
@@ -51,6 +51,7 @@ func (a *analyzer) addCollapse(pipeline *Pipeline, table *schema.Table, columns 
 	}
 	step, description := &Aggregate{Keys: keys}, &collapse{functions: map[string]string{}}
 	var results, sums []sql.Expression
+	var functions []string
 	var valueIndexes []int
 	hasStates := false
 	for index, source := range pipeline.Source.Columns {
@@ -59,11 +60,6 @@ func (a *analyzer) addCollapse(pipeline *Pipeline, table *schema.Table, columns 
 		}
 		stored := table.FindColumnByID(source.ID)
 		call := AggregateCall{Function: getCollapseFunction(stored), Arguments: []string{source.Name}}
-		if stored.IsSummed && is64BitInteger(stored.Type) { // Its sum would wrap before the check below.
-			if call.Arguments, err = a.addColumns(pipeline, newCast(sql.NewIdentifier(source.Name), cast.Wide.WithNullable(stored.Type.Nullable))); err != nil {
-				return err
-			}
-		}
 		function, err := a.resolveAggregate(call)
 		if err != nil {
 			return err
@@ -75,13 +71,16 @@ func (a *analyzer) addCollapse(pipeline *Pipeline, table *schema.Table, columns 
 		} else if stored.IsSummed {
 			sums = append(sums, sql.NewCall("notEquals", result, &sql.Literal{Value: uint64(0)}))
 		}
-		if stored.IsSummed && stored.Type.Kind.IsInteger() { // A sum that does not fit is an error.
-			result = sql.NewCall("accurateCast", result, &sql.Literal{Value: stored.Type.String()})
+		if stored.IsSummed && stored.Type.Kind.IsInteger() {
+			if result, err = a.checkSumRange(pipeline, step, call, stored); err != nil {
+				return err
+			}
 		}
 		if result, err = a.requireCastType(newCast(result, stored.Type), stored.Type); err != nil {
 			return err
 		}
 		step.Calls, results, valueIndexes = append(step.Calls, call), append(results, result), append(valueIndexes, index)
+		functions = append(functions, call.Function)
 		hasStates = hasStates || stored.Type.State != nil || stored.SimpleFunction != ""
 	}
 	pipeline.addStep(Step{Aggregate: step})
@@ -90,13 +89,32 @@ func (a *analyzer) addCollapse(pipeline *Pipeline, table *schema.Table, columns 
 	}
 	names, err := a.addColumns(pipeline, results...)
 	for position, name := range names {
-		columns[valueIndexes[position]].column, description.functions[name] = name, step.Calls[position].Function
+		columns[valueIndexes[position]].column, description.functions[name] = name, functions[position]
 	}
 	description.stepCount, description.names = len(pipeline.Steps), column.MapSlice(columns, func(c scopeColumn) string { return c.column })
 	if !isFinal || sums == nil { // FINAL must also omit the rows whose sums are all 0.
 		pipeline.Source.collapse = description
 	}
 	return err
+}
+
+// checkSumRange returns the result of call, a sum of the integers of stored, which is an error if it does not fit their type.
+// It can add a call to step, whose input is pipeline.
+func (a *analyzer) checkSumRange(pipeline *Pipeline, step *Aggregate, call AggregateCall, stored *schema.Column) (sql.Expression, error) {
+	total := sql.NewIdentifier(call.Name)
+	if !is64BitInteger(stored.Type) {
+		return sql.NewCall("accurateCast", total, &sql.Literal{Value: stored.Type.String()}), nil
+	}
+	// A sum that has wrapped differs from that of floats by about a multiple of 2^64. That costs less than a sum of 128 bits.
+	floats, err := a.addColumns(pipeline, sql.NewCall("toFloat64", sql.NewIdentifier(call.Arguments[0])))
+	if err != nil {
+		return nil, err
+	}
+	estimate := AggregateCall{Name: a.newName("sum()", a.types[floats[0]]), Function: "sum", Arguments: floats}
+	step.Calls = append(step.Calls, estimate)
+	hasWrapped := sql.NewCall("greater", sql.NewCall("abs", sql.NewCall("minus", sql.NewIdentifier(estimate.Name), total)), &sql.Literal{Value: float64(1 << 63)})
+	message := fmt.Sprintf("a sum of column %s overflows its type %s", sql.QuoteName(stored.Name), stored.Type)
+	return sql.NewCall("plus", total, sql.NewCall("throwIf", hasWrapped, &sql.Literal{Value: message})), nil
 }
 
 func (a *analyzer) addCollapseKeys(pipeline *Pipeline, table *schema.Table, columns []scopeColumn, isFinal bool) (keys []string, err error) {

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -48,7 +49,8 @@ func (s *selectAnalyzer) addAggregation(c *clauses) error {
 			step.Keys = append(step.Keys, s.computed[key])
 		}
 		// A constant key stays a constant, because some functions need constant arguments.
-		if _, isLiteral := key.(*sql.Literal); isLiteral || s.grouping.sets != nil && s.isFolded(key) {
+		value := cmp.Or(s.aliasColumns.findValue(key), key)
+		if _, isLiteral := value.(*sql.Literal); isLiteral || s.grouping.sets != nil && s.isFolded(value) {
 			delete(results, key)
 		}
 	}
