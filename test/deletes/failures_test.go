@@ -9,6 +9,7 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/config"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
@@ -118,4 +119,18 @@ func TestUnfinishedDeletesStayWithinMemoryBudget(t *testing.T) {
 	f.expectResult(selectCounts, "2 10000, 3 9999")
 	f.run("SYSTEM START MERGES t", formatDelete(2)+" SETTINGS mutations_sync = 2")
 	f.expectResult(selectCounts, "3 9999")
+}
+
+func TestArchiveThatTimesOutIsRetryable(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	f.run("CREATE TABLE totals (day UInt8, total UInt64) ENGINE = SummingMergeTree ORDER BY day",
+		"CREATE MATERIALIZED VIEW totals_view TO totals AS SELECT day, count() AS total FROM events GROUP BY day")
+	f.save("first", 1)
+	require.NoError(t, f.Nodes[2].Pause())
+	_, err := f.node.Execute(t, client.Request{Query: "ALTER TABLE totals FREEZE WITH NAME 'nightly'", Settings: map[string]string{"receive_timeout": "2"}})
+	if !errcode.Is(err, errcode.TableIsReadOnly) {
+		t.Errorf("FREEZE beside a paused replica: error %v with code %d, expected %d", err, errcode.Get(err), errcode.TableIsReadOnly)
+	}
+	require.NoError(t, f.Nodes[2].Resume())
 }

@@ -252,3 +252,25 @@ func (f *fixture) removeParts(nodes ...*clustertest.Node) {
 		require.NoError(f.t, errors.Join(err, errors.Join(column.MapSlice(paths, os.Remove)...)))
 	}
 }
+
+func TestNodeThatMissesDeleteKeepsItsConditionForBackup(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	holder := &fixture{Cluster: f.Cluster, t: t, node: f.Nodes[2]}
+	f.save("a", 1, 2)
+	holder.run("ALTER TABLE events FREEZE WITH NAME 'nightly'", "TRUNCATE TABLE events", "SYSTEM SYNC REPLICA events")
+	holder.node.Kill()
+	f.erase(1, 0)
+	f.startNodes(holder.node)
+	holder.node.WaitForResult(t, "SELECT is_done FROM system.mutations", "1")
+	for _, node := range f.Nodes[:2] {
+		clustertest.WaitUntil(t, node.Name+" erases the condition", func() error {
+			if paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "tables", "*", "deletes", "*")); err != nil || paths != nil {
+				return fmt.Errorf("files %v", paths)
+			}
+			return nil
+		})
+	}
+	holder.run("ALTER TABLE events ATTACH BACKUP 'nightly'")
+	f.expectUsers("[2]")
+}

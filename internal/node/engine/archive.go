@@ -207,7 +207,11 @@ func (e *Engine) archiveRollups(ctx context.Context, table *schema.Table) error 
 	for _, rollup := range table.Rollups {
 		if !isArchived[rollup.SourceUUID] {
 			if err := e.archiveViews(ctx, rollup.SourceUUID, nil); err != nil {
-				return fmt.Errorf("the materialized views of %s must first store their rows, which needs every replica: %w", rollup.SourceName, err)
+				err = fmt.Errorf("the materialized views of %s must first store their rows, which needs every replica: %w", rollup.SourceName, err)
+				if ctx.Err() != nil { // The archive continues, so a repeat can succeed.
+					return errcode.New(errcode.TableIsReadOnly, "%v", err)
+				}
+				return err
 			}
 		}
 		isArchived[rollup.SourceUUID] = true

@@ -151,7 +151,7 @@ func (e *Engine) finishDeletes(ctx context.Context, table *schema.Table) error {
 	}
 	request := maintenanceRequest{Action: applyDeletesAction, TableUUID: table.UUID, TableVersion: table.Deletes.GetLastVersion()}
 	recordError := e.backups.RecordDeletes(ctx, table.UUID)
-	// After its first answer, a replica can have fetched a file from one that had not finished.
+	// After its first answer, a replica can have fetched a file from one that had not finished, or got an insert that was running.
 	for round := 0; round < 2 && table.Deletes.Pending != nil; round++ {
 		if err := e.maintainReplicas(ctx, e.listNodes(table, true), request); err != nil {
 			return err
@@ -174,6 +174,9 @@ func (e *Engine) finishDeletes(ctx context.Context, table *schema.Table) error {
 // applyDeletes returns once neither a part nor a projection of this node has a row of the deletes up to request.TableVersion.
 func (e *Engine) applyDeletes(ctx context.Context, request *maintenanceRequest) error {
 	if err := e.config.Host.WaitForDeletes(ctx, request.TableUUID, request.TableVersion); err != nil {
+		return err
+	}
+	if err := e.config.Host.PrepareFinish(ctx, request.TableUUID, request.TableVersion); err != nil {
 		return err
 	}
 	return e.config.Projections.RemoveOutdatedStates(ctx, request.TableUUID)

@@ -59,6 +59,19 @@ func (p *proposalState) takeQueued(maxBytes int) []*manifest.Entry {
 	return batch
 }
 
+// HasTicketBefore reports whether this replica leads, and can still commit an insert that was reserved before a table version.
+func (g *Group) HasTicketBefore(version uint64) bool {
+	return g.leadership != nil && g.leadership.tickets.HasTicketBefore(version)
+}
+
+// GetProposedIndex returns the index of the last entry that this replica has proposed, or 0 unless it leads.
+func (g *Group) GetProposedIndex() uint64 {
+	if g.leadership == nil {
+		return 0
+	}
+	return g.leadership.proposals.tip.Position.Index
+}
+
 // propose gives entry the next position. The rows of an insert are added to those that w waits for.
 func (g *Group) propose(entry *manifest.Entry, w waiter) {
 	l := g.leadership

@@ -132,6 +132,16 @@ func (t *Tickets) GetFloor() uint64 {
 	return floor
 }
 
+// HasTicketBefore reports whether a ticket that was reserved before a table version is open.
+func (t *Tickets) HasTicketBefore(version uint64) bool {
+	for _, reserved := range t.open {
+		if reserved.version < version {
+			return true
+		}
+	}
+	return false
+}
+
 // ReleaseOverdue releases the tickets whose timeout has passed, and reports whether a new entry would free staged files.
 func (t *Tickets) ReleaseOverdue(now time.Duration) bool {
 	if now-t.expiredAt < expireInterval {

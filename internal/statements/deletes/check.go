@@ -107,11 +107,11 @@ func (c *fileChecker) compile() (err error) {
 		c.conditions = append(c.conditions, columnRead{id, c.table.FindColumnByID(id).Type})
 	}
 	if c.HasNewTTL {
-		c.expiry = compileExpiry(c.table, schema.Delete{
+		c.expiry, err = compileExpiry(c.table, schema.Delete{
 			Version: math.MaxUint64, UnixTime: checkedUnixTime, Expiry: &schema.Expiry{TTL: c.table.TTL, FunctionVersion: c.table.TTLFunctionVersion},
 		})
 	}
-	return nil
+	return err
 }
 
 // checkFile returns a rowFailure for the first failing row of file.

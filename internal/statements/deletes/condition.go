@@ -93,7 +93,8 @@ const expiryColumnBytes = 2 << 10
 // Compile returns the condition of d for the columns of table, and its memory. content is its file, unless it is an expiry.
 func Compile(table *schema.Table, d schema.Delete, content []byte) (condition part.RowCondition, sizeBytes int64, err error) {
 	if d.Expiry != nil {
-		return compileExpiry(table, d), int64(expiryColumnBytes * len(table.Columns)), nil
+		condition, err = compileExpiry(table, d)
+		return condition, int64(expiryColumnBytes * len(table.Columns)), err
 	}
 	compiled, err := CompileWithTypes(table, ListColumnsAt(table, d.Version, d.ColumnIDs), content)
 	if err != nil {
@@ -177,9 +178,14 @@ func (analyze rangeAnalysis) selectRanges(ranges []part.Ranges, count int) []boo
 
 // SelectRows implements part.RowCondition.
 func (c *Condition) SelectRows(ctx context.Context, rows *column.Block) ([]uint32, error) {
+	return c.evaluateFilter(ctx, convertRows(rows, c.tableTypes, c.types))
+}
+
+// convertRows gives rows, which have tableTypes, the types that the columns had at the version of a delete.
+func convertRows(rows *column.Block, tableTypes, types []*column.Type) *column.Block {
 	rows = &column.Block{RowCount: rows.RowCount, Vectors: slices.Clone(rows.Vectors)}
-	for index, t := range c.types {
-		switch tableType := c.tableTypes[index]; {
+	for index, t := range types {
+		switch tableType := tableTypes[index]; {
 		case t.Equal(tableType):
 		case column.CanWiden(t, tableType): // A value that needs the later type is of an insert to which the delete does not apply.
 			rows.Vectors[index], _ = cast.Narrow(rows.Vectors[index], tableType, t)
@@ -187,5 +193,5 @@ func (c *Condition) SelectRows(ctx context.Context, rows *column.Block) ([]uint3
 			rows.Vectors[index], _ = column.Widen(rows.Vectors[index], tableType, t)
 		}
 	}
-	return c.evaluateFilter(ctx, rows)
+	return rows
 }

@@ -2,10 +2,13 @@ package deletes
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/deletion"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/layout"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -16,12 +19,18 @@ type expiryCondition struct {
 	layout     *layout.Layout
 	nowSeconds int64
 	analyze    rangeAnalysis
+	tableTypes []*column.Type // The present types of its columns.
 }
 
-// compileExpiry takes a table that compiles with its own TTL.
-func compileExpiry(table *schema.Table, d schema.Delete) part.RowCondition {
+// compileExpiry compiles the TTL with the types that its columns had then. table must compile with its own TTL.
+func compileExpiry(table *schema.Table, d schema.Delete) (part.RowCondition, error) {
 	earlier := *table
-	earlier.TTLFunctionVersion = d.Expiry.FunctionVersion
+	earlier.TTLFunctionVersion, earlier.Columns = d.Expiry.FunctionVersion, slices.Clone(table.Columns)
+	for index, c := range earlier.Columns {
+		if slices.Contains(d.ColumnIDs, c.ID) {
+			earlier.Columns[index].Type = c.GetTypeAt(d.Version)
+		}
+	}
 	earlier.TTL, _ = sql.RenameColumns(d.Expiry.TTL, func(name string) (string, bool) {
 		var found *schema.Column
 		for _, c := range table.Columns { // A later column can have taken the name.
@@ -35,12 +44,22 @@ func compileExpiry(table *schema.Table, d schema.Delete) part.RowCondition {
 		return found.Name, true
 	})
 	compiled, err := layout.Compile(&earlier)
-	if err != nil {
-		// A column of the TTL has been dropped or changed, so the table no longer has that TTL, and keeps the rows. An expiry of
-		// format 4 allowed that while it was unfinished, for a column that the TTL names and never reads.
-		return emptyCondition{}
+	isFinished := d.Version <= table.Deletes.FinishedVersion
+	if err == nil && isFinished && slices.ContainsFunc(d.ColumnIDs, func(id schema.ColumnID) bool { return !slices.Contains(compiled.ListRequiredTTLColumns(), id) }) {
+		err = errors.New("the TTL no longer reads the same columns")
 	}
-	return &expiryCondition{layout: compiled, nowSeconds: d.UnixTime, analyze: compiled.CompileExpiryAnalysis(d.UnixTime)}
+	switch {
+	case err != nil && isFinished: // The other replicas have removed its rows.
+		return nil, fmt.Errorf("%w: %v", deletion.ErrConditionErased, err)
+	case err != nil:
+		// Format 4 let a statement drop a column that an unfinished expiry names and never reads. No replica could apply such an
+		// expiry, and the table no longer has that TTL, so it keeps the rows.
+		return emptyCondition{}, nil
+	}
+	return &expiryCondition{
+		layout: compiled, nowSeconds: d.UnixTime, analyze: compiled.CompileExpiryAnalysis(d.UnixTime),
+		tableTypes: column.MapSlice(compiled.GetTTLColumns(), func(id schema.ColumnID) *column.Type { return table.FindColumnByID(id).Type }),
+	}, nil
 }
 
 func (c *expiryCondition) ListColumns() []schema.ColumnID { return c.layout.GetTTLColumns() }
@@ -52,7 +71,7 @@ func (c *expiryCondition) SelectRanges(ranges []part.Ranges, count int) []bool {
 }
 
 func (c *expiryCondition) SelectRows(ctx context.Context, rows *column.Block) ([]uint32, error) {
-	return c.layout.SelectExpiredRows(ctx, rows, c.nowSeconds)
+	return c.layout.SelectExpiredRows(ctx, convertRows(rows, c.tableTypes, c.layout.GetTTLTypes()), c.nowSeconds)
 }
 
 // emptyCondition matches no row.

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/deletion"
@@ -21,6 +22,9 @@ const (
 	defaultExpirySeconds = 4 * 60 * 60
 	minimumExpirySeconds = 10 * 60
 )
+
+// maximumDefinitionBytesWithDeletes leaves room for other DDL below maximumChangeBytes.
+const maximumDefinitionBytesWithDeletes = 800 << 10
 
 const wholePartsSetting = "ttl_only_drop_parts"
 
@@ -96,6 +100,9 @@ func (p *planner) expireRows(statement *ExpireRows) error {
 	if table.IsTTLSuspended {
 		return errcode.NewPermanent(errcode.Unfinished, "the TTL of %s is suspended since --abandon-ddl; MODIFY TTL resumes it", GetName(definition))
 	}
+	if table.areMergesStopped() { // The statement can have returned since the leader looked.
+		return errcode.NewPermanent(errcode.Unfinished, "SYSTEM STOP MERGES has stopped the TTL of %s", GetName(definition))
+	}
 	compiled, err := layout.Get(definition)
 	if err := cmp.Or(err, checkPendingDeletes(definition)); err != nil {
 		return err
@@ -104,15 +111,70 @@ func (p *planner) expireRows(statement *ExpireRows) error {
 		Version: table.getLastUsedVersion() + 1, PartitionID: statement.PartitionID, ColumnIDs: compiled.ListRequiredTTLColumns(), UnixTime: statement.UnixTime,
 		Expiry: &schema.Expiry{TTL: definition.TTL, FunctionVersion: definition.TTLFunctionVersion, DetachVersions: table.listDetachVersions()},
 	}
+	added = omitOtherDetachVersions(added)
 	for _, rollup := range definition.Rollups {
 		if definition.IsRollupSource() {
 			added.Expiry.EndVersion = min(deletion.GetEndVersion(added), max(rollup.ArchivedVersion, 1))
 		}
 	}
+	if err := checkDefinitionSize(definition, added); err != nil {
+		return err
+	}
 	p.awaitTable(table)
 	p.change.Delete = &DeleteChange{TableUUID: definition.UUID, Version: added.Version, Added: &added}
 	p.describeEffect("ALTER TABLE %s MATERIALIZE TTL", GetName(definition))
 	return nil
+}
+
+// areMergesStopped reports whether SYSTEM STOP MERGES holds for the whole table.
+func (t *Table) areMergesStopped() bool {
+	for _, operation := range slices.Backward(t.Operations) {
+		if operation.Partition == "" && (operation.Kind == manifest.StopMerges || operation.Kind == manifest.StartMerges) {
+			return operation.Kind == manifest.StopMerges
+		}
+	}
+	return false
+}
+
+// omitOtherDetachVersions returns d without the DetachVersions of the partitions that it does not affect.
+func omitOtherDetachVersions(d schema.Delete) schema.Delete {
+	if d.Expiry == nil || d.PartitionID == "" || d.Expiry.DetachVersions == nil {
+		return d
+	}
+	all := d.Expiry.DetachVersions
+	d.Expiry = new(*d.Expiry)
+	d.Expiry.DetachVersions = schema.DetachVersions{d.PartitionID: all.Get(d.PartitionID)}
+	if version, isListed := all[""]; isListed {
+		d.Expiry.DetachVersions[""] = version
+	}
+	return d
+}
+
+// encodeLoggedDefinition returns the definition for the log of a shard. Format 4 gave each expiry the versions of all detached
+// partitions, and so could leave a definition that no log entry holds.
+func encodeLoggedDefinition(table *schema.Table) []byte {
+	logged := *table
+	if logged.Deletes.Pending != nil {
+		logged.Deletes.Pending = column.MapSlice(logged.Deletes.Pending, omitOtherDetachVersions)
+	}
+	return encodeJSON(&logged)
+}
+
+// checkDefinitionSize refuses a delete with which the shards could not log the definition. They would then refuse all reads and inserts,
+// and the deletes could never finish.
+func checkDefinitionSize(table *schema.Table, added schema.Delete) error {
+	changed := *table
+	changed.Deletes.Pending = deletion.AppendDelete(table.Deletes.Pending, added)
+	sizeBytes := len(encodeLoggedDefinition(&changed))
+	switch {
+	case sizeBytes <= maximumDefinitionBytesWithDeletes:
+		return nil
+	case table.Deletes.Pending == nil:
+		return errcode.NewPermanent(errcode.BadArguments, "the definition of table %s would have %d bytes, and the limit is %d; an expiry lists the detached partitions, so attach some",
+			GetName(table), sizeBytes, maximumDefinitionBytesWithDeletes)
+	}
+	return errcode.New(errcode.TooManyParts, "the definition of table %s would have %d bytes with its unfinished deletes, and the limit is %d; system.mutations says what they wait for",
+		GetName(table), sizeBytes, maximumDefinitionBytesWithDeletes)
 }
 
 func isDetachOrAttach(operation manifest.PartitionOperation) bool {

@@ -211,6 +211,12 @@ func recordEarlierType(table *schema.Table, target, previous *schema.Column, com
 	switch {
 	case user != "" && (!hasSameValues || slices.ContainsFunc(slices.Concat(ListSortKey(table), table.PartitionBy), isKeyExpression)):
 		return newColumnChangeError(command, "%s uses the column; only a key that is the column itself can get more enum values or LowCardinality", user)
+	case MentionsColumn(target.Name, table.TTL) && !hasSameValues:
+		return newColumnChangeError(command, "the TTL reads the column, and could expire other rows with the new type; "+
+			"check it, and write REMOVE TTL before this command and MODIFY TTL after it")
+	case table.GetEngineFamily() == schema.ReplacingMergeTree && !hasSameRowOrder(previous.Type, target.Type):
+		return newColumnChangeError(command, "ReplacingMergeTree chooses among equal versions by the order of the values, which differs for the new type; "+
+			"add a column with a DEFAULT that converts it")
 	case target.SimpleFunction != "" && !hasSameValues:
 		return newColumnChangeError(command, "the column has the function %s", target.SimpleFunction)
 	case table.GetEngineFamily() == schema.SummingMergeTree && (isSummable(table, *previous) != isSummable(table, *target) ||
@@ -226,6 +232,21 @@ func recordEarlierType(table *schema.Table, target, previous *schema.Column, com
 		table.NextColumnID++
 	}
 	return nil
+}
+
+// hasSameRowOrder reports whether a widening keeps the order of rows that compare their columns of a fixed size first.
+func hasSameRowOrder(from, to *column.Type) bool {
+	_, wasFixedSize := column.MeasureDefault(from)
+	_, isFixedSize := column.MeasureDefault(to)
+	return wasFixedSize == isFixedSize && countEnums(from) == countEnums(to)
+}
+
+func countEnums(t *column.Type) int {
+	count := int(column.ToByte(t.Kind.IsEnum()))
+	for _, element := range t.Elements {
+		count += countEnums(element)
+	}
+	return count
 }
 
 // recordPartDefaults keeps the values that older parts have for the column id, and with hasNewType for the columns that they compute from it.

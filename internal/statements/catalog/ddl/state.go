@@ -90,7 +90,7 @@ func (t *Table) IsGroupNew(shard int) bool {
 // BuildGroupTable returns what the group of shard needs to know of the table.
 func (t *Table) BuildGroupTable(shard int) *manifest.Table {
 	return &manifest.Table{
-		Version: t.Definition.Version, FenceVersion: t.Definition.FenceVersion, Definition: encodeJSON(t.Definition),
+		Version: t.Definition.Version, FenceVersion: t.Definition.FenceVersion, Definition: encodeLoggedDefinition(t.Definition),
 		Operations: slices.Clip(t.Operations), OperationsAfter: t.OperationsAfter, Deletes: slices.Clip(t.Deletes),
 		IsStarted: t.IsStarted(shard), IsTTLSuspended: t.IsTTLSuspended, GenerationIDs: t.GenerationIDs,
 		ForeignVersions: t.ForeignVersions, TTLReplacedAt: t.TTLReplacedAt,
