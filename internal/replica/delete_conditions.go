@@ -145,6 +145,7 @@ func (g *group) createSelectedDeletes(table *schema.Table, isSelected func(schem
 				continue
 			}
 			switch condition, err := g.loadCondition(ctx, table, d); {
+			case err != nil && deletion.CanOmitReissued(d, table.Deletes, catalog, appliedVersion, err):
 			case errors.Is(err, deletion.ErrConditionErased) && d.Expiry != nil: // Its column is dropped, so its TTL is gone too.
 			case errors.Is(err, deletion.ErrConditionErased):
 				result = errcode.New(errcode.AllReplicasAreStale, "%s: %w (of %s)", file.Path(), err, time.Unix(d.UnixTime, 0).UTC().Format(time.DateTime))
@@ -156,7 +157,7 @@ func (g *group) createSelectedDeletes(table *schema.Table, isSelected func(schem
 		}
 		return deletes, result
 	}
-	deletes := &part.Deletes{Version: table.Deletes.GetLastVersion(), List: list}
+	deletes := &part.Deletes{Version: table.Deletes.GetLastVersion(), RecordedVersion: deletion.GetRecordedVersion(table.Deletes, catalog), List: list}
 	if generationID := g.machine.Manifest().GenerationID; generationID != 0 {
 		deletes.CheckVersion = func(version uint64) error {
 			if err := deletion.CheckKept(generationID, catalog, version); err != nil {
@@ -262,7 +263,7 @@ func (g *group) findCondition(ctx context.Context, id string, isFinished bool) (
 	if isFinished {
 		return nil, cmp.Or(lastError, deletion.ErrConditionErased)
 	}
-	return nil, cmp.Or(lastError, errors.New("no other node has it"))
+	return nil, cmp.Or(lastError, deletion.ErrConditionAbsent)
 }
 
 // eraseConditions removes the conditions that deletion.IsConditionNeeded gives up, and those of statements that have failed.

@@ -89,7 +89,7 @@ func (h *Host) ListDeletes(tableUUID string, deletes []schema.Delete, finishedVe
 	}
 	var outdated []outdatedFile
 	var listError error
-	if lastVersion := deletes[len(deletes)-1].Version; lastVersion > finishedVersion {
+	if lastVersion := deletes[len(deletes)-1].GetRequiredVersion(); lastVersion > finishedVersion {
 		outdated, listError = g.listOutdatedFiles(lastVersion)
 	}
 	outside, outsideError := g.listOutsideFiles()
@@ -106,13 +106,13 @@ func (h *Host) ListDeletes(tableUUID string, deletes []schema.Delete, finishedVe
 			}
 			return content
 		}
-		if status.OlderFileCount = sort.Search(len(outside), func(index int) bool { return outside[index].appliedVersion >= d.Version }); status.OlderFileCount > 0 {
+		if status.OlderFileCount = sort.Search(len(outside), func(index int) bool { return outside[index].appliedVersion >= d.GetRequiredVersion() }); status.OlderFileCount > 0 {
 			status.OlderPath = outside[0].path
 		}
 		if !status.IsFinished {
 			status.Failure, status.FailureTime = lastFailure.message, lastFailure.time
 			for _, file := range outdated {
-				if file.appliedVersion < d.Version {
+				if file.appliedVersion < d.GetRequiredVersion() {
 					status.PartNames = append(status.PartNames, file.PartName())
 				}
 			}

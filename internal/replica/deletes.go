@@ -286,7 +286,11 @@ func (h *Host) WaitForDeletes(ctx context.Context, tableUUID string, version uin
 		return err
 	}
 	return g.tasks.run(ctx, func(ctx context.Context) error {
-		if g.getLastDeleteVersion() < version {
+		var isSameGeneration bool // A later delete of another generation says nothing about this one.
+		g.readState(func() {
+			isSameGeneration = g.machine.GetTable() != nil && g.machine.GetTable().GetGenerationID() == g.machine.Manifest().GenerationID
+		})
+		if !isSameGeneration || g.getLastDeleteVersion() < version {
 			return errcode.New(errcode.AllReplicasAreStale, "replica %s has not logged the delete at version %d", h.node.Name, version)
 		}
 		for start := time.Now(); g.hasTransferFromBefore(start, version); {

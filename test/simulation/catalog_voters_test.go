@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
@@ -348,7 +349,7 @@ func (t *catalogTask) abandonDDL(attemptCount int) {
 		case errors.Is(decision.Err, consensus.ErrNoEvidence) || decision.Witness == consensus.WitnessDiverged ||
 			decision.Undecided != nil && o.CheckWritable() != nil || head.Generation < t.minimumGeneration:
 			count := max(head.Generation+1, o.Witness.GetBase().Generation+1, t.minimumGeneration) - head.Generation
-			change := &ddl.Change{Summary: "forced"}
+			change := &ddl.Change{Summary: "forced", FormatVersion: clusterformat.Current}
 			change.ForceGeneration(count, rand.NewPCG(t.sequence, 1).Uint64()) // A draw from t.random would alter the pinned schedules.
 			proposal := t.createProposal(t.catalog.versions[head].applyChange(change), count, voters)
 			o.IsForced = true

@@ -90,13 +90,15 @@ func (n *node) readRows(name string, records []insertRecord) ([]insertRecord, er
 	records = slices.Clone(records)
 	for _, d := range unapplied {
 		if !deletion.IsConditionNeeded(d, n.getCommittedDeletes(), n.deletes.retainedVersion) {
-			err = deletion.ErrConditionErased
+			if !deletion.CanOmitReissued(d, n.getLoggedDeletes(), n.machine.GetTable(), getAppliedVersion(name, records), deletion.ErrConditionErased) {
+				err = deletion.ErrConditionErased
+			}
 			continue
 		}
 		for index, record := range records {
 			if record.tableVersion < deletion.GetEndVersion(d) && deletion.AffectsPartition(d, record.partition) && fmt.Sprint(record.getPerson()) == d.ConditionID {
 				if records[index].isErased = true; !record.isErased {
-					records[index].localDeleteVersion = n.getLoggedDeletes().GetLastVersion()
+					records[index].localDeleteVersion = deletion.GetRecordedVersion(n.getLoggedDeletes(), n.machine.GetTable())
 				}
 			}
 		}
@@ -259,11 +261,13 @@ func newDeleteSchedule(seed uint64) *world {
 	return newWorld(seed, faults)
 }
 
-// An extracted file that spanned a missing insert survived a void, so salvage skipped that insert.
+// In the first schedule, a second forced catalog brought back a delete that merged files then skipped. In the other, an extracted file
+// that spanned a missing insert survived a void, so salvage skipped that insert.
 func TestRegressionDeleteSchedule(t *testing.T) {
-	const seed = 3400550670
-	if failure := newDeleteSchedule(seed).run(); failure != "" {
-		t.Errorf("violation with seed %d: %s", uint64(seed), failure)
+	for _, seed := range []uint64{3400151550, 3400550670} {
+		if failure := newDeleteSchedule(seed).run(); failure != "" {
+			t.Errorf("violation with seed %d: %s", seed, failure)
+		}
 	}
 }
 

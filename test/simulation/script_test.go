@@ -32,7 +32,8 @@ type scenario struct {
 	// isUnstarted keeps the catalog from recording the start of the group.
 	isUnstarted bool
 	// hasVoters makes the nodes the voters of the catalog, and lets the operator use --abandon-ddl.
-	hasVoters bool
+	hasVoters  bool
+	hasDeletes bool // The script deletes single rows.
 	// destroysRows says that no copy of some saved row is left. Otherwise the group must end with them all.
 	destroysRows bool
 	// holdsInserts says that salvage can hold an insert, which the operator then replays or discards.
@@ -45,7 +46,7 @@ type scenario struct {
 var scenarios = slices.Concat(electionScenarios, evidenceScenarios, insertScenarios, cleanupScenarios, dropScenarios, trimScenarios,
 	ddlScenarios, salvageScenarios, voidScenarios, rebuildScenarios, progressScenarios, handoverScenarios, slowScenarios, mergeScenarios, throttleScenarios,
 	forcedScenarios, unprovenScenarios, foreignRegistryScenarios, partialCheckpointScenarios, queueScenarios, streamScenarios, growthScenarios, partialBatchScenarios, backupScenarios,
-	replacementScenarios)
+	replacementScenarios, deleteScenarios)
 
 // script holds the operations of a scenario.
 type script struct{ *group }
@@ -64,7 +65,7 @@ func TestScenarios(t *testing.T) {
 }
 
 func (c scenario) getProfile() profile {
-	faults := profile{isScripted: true, loseRows: c.destroysRows, hasVoters: c.hasVoters, manyDisks: c.hasVoters}
+	faults := profile{isScripted: true, loseRows: c.destroysRows, hasVoters: c.hasVoters, manyDisks: c.hasVoters, hasDeletes: c.hasDeletes}
 	if c.shardCount != 0 {
 		faults.shardCounts = []int{c.shardCount}
 	}

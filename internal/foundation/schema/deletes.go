@@ -3,14 +3,20 @@ package schema
 // Delete removes the rows that satisfy a condition from the inserts with a lower table version. It needs cluster format version 4.
 // Package protocol/deletion has its rules.
 type Delete struct {
-	Version     uint64 `json:"version"`
-	PartitionID string `json:"partition_id,omitempty"` // Empty means all partitions.
+	Version uint64 `json:"version"`
+	// ReissuedVersion is the table version of the last forced generation that found the delete unfinished, or 0. It needs cluster format
+	// version 5. A file that an abandoned generation has written can have an applied version above Version, and still have the rows.
+	ReissuedVersion uint64 `json:"reissued_version,omitempty"`
+	PartitionID     string `json:"partition_id,omitempty"` // Empty means all partitions.
 	// ConditionID names the file that holds the condition of a DELETE, so that the catalog has none of its values. It is empty with Expiry.
 	ConditionID string     `json:"condition_id,omitempty"`
 	Expiry      *Expiry    `json:"expiry,omitempty"`
 	ColumnIDs   []ColumnID `json:"column_ids,omitempty"` // The columns that the condition reads.
 	UnixTime    int64      `json:"unix_time"`            // Of the statement. With Expiry, the rows have expired at this time.
 }
+
+// GetRequiredVersion returns the lowest applied version that proves that a file lacks the rows of d. It does not fall from one delete to the next.
+func (d Delete) GetRequiredVersion() uint64 { return max(d.Version, d.ReissuedVersion) }
 
 // Expiry is the condition of a Delete that the TTL has started.
 type Expiry struct {
@@ -35,18 +41,18 @@ func (v DetachVersions) Get(partitionID string) uint64 {
 
 // Deletes is the state of the deletes of a table.
 type Deletes struct {
-	// FinishedVersion is that of the last delete that every replica has applied to its files, or 0.
+	// FinishedVersion is the required version of the last delete that every replica has applied to its files, or 0.
 	FinishedVersion uint64 `json:"finished_version,omitempty"`
 	// Pending holds the later ones, by ascending version.
 	Pending []Delete `json:"pending,omitempty"`
 }
 
-// GetLastVersion returns the version of the last delete, or 0.
+// GetLastVersion returns the required version of the last delete, or 0.
 func (d Deletes) GetLastVersion() uint64 {
 	if len(d.Pending) == 0 {
 		return d.FinishedVersion
 	}
-	return d.Pending[len(d.Pending)-1].Version
+	return d.Pending[len(d.Pending)-1].GetRequiredVersion()
 }
 
 // MayHaveDeletedRows reports whether a part can store fewer rows than were inserted. A forced generation can have given up a delete, and

@@ -4,6 +4,9 @@
 // version*, up to which it lacks such rows already. Whatever reads the rows of a file, be it a scan, a merge, a salvage or the load of a
 // backup, applies the later deletes first. If one of their conditions is no longer known, it does not read the file.
 //
+// Versions have no order across a fork of the catalog, so a forced generation *reissues* the unfinished deletes: files then need its
+// version as their applied version.
+//
 // No log entry names a deleted row, and a part keeps its identity and its insert records. So the result is the same on every branch of
 // a forked history, and a retry stays a duplicate. journal/row-deletes.md has the alternatives.
 package deletion
@@ -13,6 +16,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sort"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -23,6 +27,8 @@ var (
 	ErrCatalogBehind = errors.New("the catalog of this node lacks a finished delete")
 	// ErrConditionErased says that a file precedes a finished delete whose condition no replica has kept.
 	ErrConditionErased = errors.New("the file precedes a finished DELETE whose condition has been erased")
+	// ErrConditionAbsent says that every node that was asked for the condition of an unfinished delete has answered without it.
+	ErrConditionAbsent = errors.New("no other node has it")
 	// ErrAbandoned says that a replica has removed rows from a file, for a delete that a forced generation has given up since.
 	ErrAbandoned = errors.New("the file lacks the rows of a DELETE that `restore --abandon-ddl` has given up")
 )
@@ -49,10 +55,7 @@ func IsUnusable(err error) bool {
 func ListUnapplied(logged schema.Deletes, catalog *manifest.Table, appliedVersion uint64) ([]schema.Delete, error) {
 	candidates := logged.Pending
 	if appliedVersion < logged.FinishedVersion {
-		finishedCount := 0
-		if catalog != nil {
-			finishedCount = 1 + slices.IndexFunc(catalog.Deletes, func(d schema.Delete) bool { return d.Version == logged.FinishedVersion })
-		}
+		finishedCount := countFinished(logged, catalog)
 		if finishedCount == 0 {
 			return nil, ErrCatalogBehind
 		}
@@ -60,11 +63,54 @@ func ListUnapplied(logged schema.Deletes, catalog *manifest.Table, appliedVersio
 	}
 	var unapplied []schema.Delete
 	for _, d := range candidates {
-		if appliedVersion < d.Version {
+		if appliedVersion < d.GetRequiredVersion() {
 			unapplied = AppendDelete(unapplied, d)
 		}
 	}
 	return unapplied, nil
+}
+
+// countFinished returns how many deletes of catalog logged has finished, or 0 if catalog lacks the last of them.
+func countFinished(logged schema.Deletes, catalog *manifest.Table) int {
+	if catalog == nil {
+		return 0
+	}
+	count := sort.Search(len(catalog.Deletes), func(index int) bool { return catalog.Deletes[index].GetRequiredVersion() > logged.FinishedVersion })
+	if count == 0 || catalog.Deletes[count-1].GetRequiredVersion() != logged.FinishedVersion {
+		return 0
+	}
+	return count
+}
+
+// GetRecordedVersion returns what a replica records for CheckKept in a file from which it removes rows: the Version of the last delete
+// of logged. Unlike its ReissuedVersion, that is the same in each generation that has the delete. catalog can be nil.
+func GetRecordedVersion(logged schema.Deletes, catalog *manifest.Table) uint64 {
+	if count := len(logged.Pending); count > 0 {
+		return logged.Pending[count-1].Version
+	}
+	if count := countFinished(logged, catalog); count > 0 {
+		return catalog.Deletes[count-1].Version
+	}
+	return logged.FinishedVersion
+}
+
+// Reissue returns deletes with version as the ReissuedVersion of those that state has not finished. It does not modify deletes.
+func Reissue(deletes []schema.Delete, state schema.Deletes, version uint64) []schema.Delete {
+	reissued := slices.Clone(deletes)
+	for index, d := range reissued {
+		if d.Version > state.FinishedVersion {
+			reissued[index].ReissuedVersion = version
+		}
+	}
+	return reissued
+}
+
+// CanOmitReissued reports whether a file with appliedVersion is read without d, whose condition has failed to load with loadError.
+// A forced generation can have given up the end of d, after which the replicas erased that condition. catalog can be nil.
+func CanOmitReissued(d schema.Delete, logged schema.Deletes, catalog *manifest.Table, appliedVersion uint64, loadError error) bool {
+	hasFinishedBefore := d.Version > logged.FinishedVersion && (errors.Is(loadError, ErrConditionAbsent) || errors.Is(loadError, ErrConditionErased))
+	isOwnVersion := catalog != nil && catalog.Version >= d.ReissuedVersion && !catalog.IsForeignVersion(appliedVersion)
+	return d.Version <= appliedVersion && (hasFinishedBefore || isOwnVersion)
 }
 
 // AppendDelete returns deletes and added, without the expiries that added includes. It does not modify deletes.
@@ -103,5 +149,5 @@ func AffectsPartition(d schema.Delete, partitionID string) bool {
 // IsConditionNeeded reports whether a replica keeps the condition of d. retainedVersion is the lowest applied version among
 // its files that a salvage or a load can still return to the table.
 func IsConditionNeeded(d schema.Delete, state schema.Deletes, retainedVersion uint64) bool {
-	return d.Version > min(state.FinishedVersion, retainedVersion)
+	return d.GetRequiredVersion() > min(state.FinishedVersion, retainedVersion)
 }

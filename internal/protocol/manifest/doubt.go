@@ -25,13 +25,17 @@ type VersionRange struct {
 	After, Before uint64
 }
 
+// IsForeignVersion reports whether t.ForeignVersions contains version.
+func (t *Table) IsForeignVersion(version uint64) bool {
+	return slices.ContainsFunc(t.ForeignVersions, func(r VersionRange) bool { return r.After < version && version < r.Before })
+}
+
 // FindDoubt returns why GetVisibility can be wrong for rows of partition that are last known to have existed at version.
 func (t *Table) FindDoubt(partition string, version uint64) Doubt {
-	containsVersion := func(r VersionRange) bool { return r.After < version && version < r.Before }
 	switch {
 	case version < t.OperationsAfter:
 		return PrecedeOperations
-	case slices.ContainsFunc(t.ForeignVersions, containsVersion) && t.HasOperationOn(partition):
+	case t.IsForeignVersion(version) && t.HasOperationOn(partition):
 		return HaveNoOrder
 	case version < t.TTLReplacedAt:
 		return MayHaveExpired

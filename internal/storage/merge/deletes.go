@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -63,7 +64,7 @@ func (m *merger) getLocalDeleteVersion() uint64 {
 	case m.options.InsertVersion != 0 || m.options.SourceTableUUID != "": // Every replica gets the same file.
 		return 0
 	case m.hasDeletedRows:
-		return max(m.options.Deletes.Version, m.sourceDeleteVersion)
+		return max(cmp.Or(m.options.Deletes.RecordedVersion, m.options.Deletes.Version), m.sourceDeleteVersion)
 	}
 	return m.sourceDeleteVersion
 }

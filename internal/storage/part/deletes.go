@@ -32,8 +32,10 @@ type Delete struct {
 
 // Deletes gives the readers of a table the deletes that a file lacks. A nil *Deletes belongs to a table that never had one.
 type Deletes struct {
-	// Version is the table version of the last delete.
+	// Version is the applied version that a file needs for the last delete.
 	Version uint64
+	// RecordedVersion, if not 0, replaces Version as the Summary.LocalDeleteVersion of a file from which a merge removes rows.
+	RecordedVersion uint64
 	// List returns the deletes after appliedVersion that affect file.
 	List func(ctx context.Context, file *File, appliedVersion uint64) ([]Delete, error)
 	// CheckVersion, if not nil, fails for the version of a delete that the table does not have.

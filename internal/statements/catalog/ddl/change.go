@@ -55,7 +55,7 @@ type Change struct {
 	GenerationID uint64 `json:"generation_id,omitempty"`
 	// VersionOffset keeps two such histories with one generation number from using the same table versions. Entries of earlier releases have none.
 	VersionOffset uint64 `json:"version_offset,omitempty"`
-	// FormatVersion raises State.FormatVersion.
+	// FormatVersion raises State.FormatVersion. From version 5 on, it also makes a forced generation reissue the unfinished deletes.
 	FormatVersion clusterformat.Version `json:"format_version,omitempty"`
 	// DigestKey is State.DigestKey, unless that is set. Each change with a FormatVersion has one.
 	DigestKey string `json:"digest_key,omitempty"`
@@ -219,6 +219,9 @@ func (s *State) applyChange(change *Change) {
 				foreign.Before = table.Definition.Version
 				table.ForeignVersions = append(slices.Clip(table.ForeignVersions), foreign)
 				table.Definition.FenceVersion = table.Definition.Version
+				if change.FormatVersion >= clusterformat.Version5 {
+					table.reissueDeletes()
+				}
 				firstSkippedID := table.Definition.NextColumnID
 				table.Definition.NextColumnID += schema.ColumnID(rangeCount*generationColumnIDCount + change.GenerationID%columnIDOffsetCount)
 				skipped := schema.ColumnIDRange{Start: firstSkippedID, End: table.Definition.NextColumnID}

@@ -3,6 +3,7 @@ package ddl
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
@@ -53,6 +54,31 @@ func (t *Table) applyDeleteChange(change *DeleteChange) {
 	if len(state.Pending) == 0 {
 		state.Pending = nil
 	}
+}
+
+// reissueDeletes follows the jump of the table's version in a forced generation.
+func (t *Table) reissueDeletes() {
+	if state := &t.Definition.Deletes; state.Pending != nil {
+		t.Deletes, state.Pending = deletion.Reissue(t.Deletes, *state, t.Definition.Version), deletion.Reissue(state.Pending, *state, t.Definition.Version)
+	}
+}
+
+// ListDeletesToRepeat describes the DELETE statements of s that files can skip if they were merged under abandoned, a forced generation
+// that s replaces: those that abandoned lacks, and that the next forced generation does not reissue.
+func (s *State) ListDeletesToRepeat(abandoned *State, formatVersion clusterformat.Version) (descriptions []string) {
+	for _, table := range s.ListTables() {
+		other := abandoned.FindTableByUUID(table.Definition.UUID)
+		for _, d := range table.Deletes {
+			isReissued := formatVersion >= clusterformat.Version5 && d.Version > table.Definition.Deletes.FinishedVersion
+			isSame := func(known schema.Delete) bool {
+				return known.Version == d.Version && known.ConditionID == d.ConditionID
+			}
+			if other != nil && d.Expiry == nil && !isReissued && !slices.ContainsFunc(other.Deletes, isSame) {
+				descriptions = append(descriptions, fmt.Sprintf("the DELETE FROM %s with mutation_id %010d", GetName(table.Definition), d.Version))
+			}
+		}
+	}
+	return descriptions
 }
 
 // ResolveDeleteTarget returns the table from which action removes rows, if it names the qualified name.
@@ -121,7 +147,7 @@ func checkDeleteColumns(table *schema.Table, columnIDs []schema.ColumnID) error 
 func (p *planner) finishDeletes(statement *FinishDeletes) {
 	table := p.state.FindTableByUUID(statement.TableUUID)
 	if table == nil || statement.Version <= table.Definition.Deletes.FinishedVersion ||
-		!slices.ContainsFunc(table.Deletes, func(d schema.Delete) bool { return d.Version == statement.Version }) {
+		!slices.ContainsFunc(table.Deletes, func(d schema.Delete) bool { return d.GetRequiredVersion() == statement.Version }) {
 		return
 	}
 	p.awaitTable(table)

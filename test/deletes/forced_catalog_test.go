@@ -1,0 +1,84 @@
+package deletes
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+// mergeUnderForcedCatalog gives up what only holder knows, and merges the user 3 into the parts of survivor. holder is then started.
+func (f *fixture) mergeUnderForcedCatalog(holder, erased, survivor *clustertest.Node) {
+	holder.Kill()
+	require.NoError(f.t, erased.Erase())
+	f.wipeRegistry()
+	f.startNodes(erased, survivor)
+	f.waitForCommand("restore --abandon-ddl --assume-lost "+holder.Name, 0, "")
+	f.node = survivor
+	f.save("b", 3)
+	f.run("OPTIMIZE TABLE events FINAL")
+	f.startNodes(holder)
+}
+
+func TestReinstatedDeleteReachesMergedParts(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	holder, erased, survivor := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.save("a", 1, 2)
+	f.expectUsers("[1,2]")
+	f.waitForCommand("status", 0, "HEALTHY")
+	survivor.Kill()
+	f.erase(1, 1)
+	f.mergeUnderForcedCatalog(holder, erased, survivor)
+	f.waitForCommand("restore --abandon-ddl --keep-catalog "+holder.Name, 0, "")
+	f.node.WaitForResult(t, "SELECT is_done FROM system.mutations", "1")
+	f.expectUsers("[2,3]")
+}
+
+// The delete has finished, so its condition is erased. It is correct that the table lacks its rows, or refuses reads.
+func TestExpectedFailureReinstatedFinishedDeleteSkipsMergedParts(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	holder, erased, survivor := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.save("a", 1, 2)
+	f.expectUsers("[1,2]")
+	f.waitForCommand("status", 0, "HEALTHY")
+	restoreDisk := f.copyDisk(survivor)
+	f.erase(1, 2)
+	restoreDisk()
+	f.mergeUnderForcedCatalog(holder, erased, survivor)
+	f.waitForCommand("restore --dry-run --abandon-ddl --keep-catalog "+holder.Name, 2, "repeat that DELETE")
+	f.waitForCommand("restore --abandon-ddl --keep-catalog "+holder.Name, 0, "")
+	f.expectResult(selectUsers+" SETTINGS read_scope = 'replica'", "[1,2,3]")
+	f.erase(1, 2)
+	f.expectUsers("[2,3]")
+}
+
+// The forced catalog has the delete as unfinished, and no node has its condition any more.
+func TestAbandonedEndOfDeleteKeepsTableReadable(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	f.save("a", 1, 2)
+	f.expectUsers("[1,2]")
+	f.Nodes[2].Kill()
+	f.erase(1, 1)
+	earlierLog, err := os.ReadFile(filepath.Join(f.node.DataDirectory, "catalog.log"))
+	require.NoError(t, err)
+	f.startNodes(f.Nodes[2])
+	f.node.WaitForResult(t, "SELECT is_done FROM system.mutations", "1")
+	f.waitForNoTrace(formatEmail(1))
+	for _, node := range f.Nodes {
+		node.Kill()
+		require.NoError(t, os.WriteFile(filepath.Join(node.DataDirectory, "catalog.log"), earlierLog, 0o600))
+		require.NoError(t, os.Remove(filepath.Join(node.DataDirectory, "catalog.vote"))) // It has the last entry too.
+	}
+	f.wipeRegistry()
+	f.startNodes(f.Nodes...)
+	f.waitForCommand("restore --abandon-ddl", 0, "")
+	f.save("b", 1)
+	f.expectUsers("[1,2]")
+	f.expectResult("SELECT count() FROM events", "4")
+	f.node.WaitForResult(t, "SELECT is_done FROM system.mutations", "1")
+}
