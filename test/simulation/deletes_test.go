@@ -261,10 +261,10 @@ func newDeleteSchedule(seed uint64) *world {
 	return newWorld(seed, faults)
 }
 
-// In the first schedule, a second forced catalog brought back a delete that merged files then skipped. In the other, an extracted file
-// that spanned a missing insert survived a void, so salvage skipped that insert.
+// In the first schedule, a second forced catalog brought back a delete that merged files then skipped. In the second, an extracted file
+// that spanned a missing insert survived a void, so salvage skipped that insert. In the third, a late commit followed a delete.
 func TestRegressionDeleteSchedule(t *testing.T) {
-	for _, seed := range []uint64{3400151550, 3400550670} {
+	for _, seed := range []uint64{3400151550, 3400550670, 5200005665} {
 		if failure := newDeleteSchedule(seed).run(); failure != "" {
 			t.Errorf("violation with seed %d: %s", seed, failure)
 		}

@@ -5,15 +5,20 @@ import (
 	"slices"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 )
 
 var deleteScenarios = []scenario{
+	{name: "late-commit-follows-delete", hasDeletes: true, adjustLimits: useFrequentCheckpoints, run: runLateCommitFollowsDelete},
 	{name: "abandoned-delete-returns", hasVoters: true, hasDeletes: true, run: runAbandonedDeleteReturns},
 	{name: "reissuing-generation-is-abandoned", hasVoters: true, hasDeletes: true, run: runReissuingGenerationIsAbandoned},
 }
 
-var reissueMutations = []mutation{
+var deleteScenarioMutations = []mutation{
+	{"late-commit-after-delete-is-replay", "late-commit-follows-delete", "is a duplicate of deleted rows", []edit{{
+		"protocol/replay/replay.go", " || block.HasContentID() && b.precedesDelete(index, table)", "",
+	}}},
 	{"forced-generation-reissues-deletes", "abandoned-delete-returns", "keeps the deleted row", []edit{{catalogChange, "table.reissueDeletes()", ""}}},
 	{"file-records-original-delete", "reissuing-generation-is-abandoned", "cannot be read", []edit{{
 		"protocol/deletion/deletion.go", "logged.Pending[count-1].Version", "logged.GetLastVersion()",
@@ -97,4 +102,22 @@ func runReissuingGenerationIsAbandoned(s *script, r1, r2, r3 *node) {
 	s.waitForMerges(r3, r2)
 	s.keepCatalog(r1)
 	s.checkDeletedRow(key)
+}
+
+// Salvage writes an unacknowledged insert without a token after a delete of its row. An equal insert then follows.
+func runLateCommitFollowsDelete(s *script, r1, r2, r3 *node) {
+	late := s.createInsertInto("3")
+	late.window = manifest.Window{Count: 100}
+	s.journalAtLeaderOnly(late)
+	r1.crash()
+	s.wipeRegistry("")
+	s.elect(r2, r3)
+	s.execute(fmt.Sprint(deleteStatement, int(late.number)%personCount))
+	s.advanceCheckpoint()
+	s.connectAll()
+	r1.start()
+	s.waitForSync(r2, r1, r3)
+	s.runFor(time.Second)
+	s.checkCopies(late, "3", 1)
+	s.startAttempt(late)()
 }

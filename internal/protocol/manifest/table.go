@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"errors"
+	"slices"
 	"sort"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -82,6 +83,11 @@ func (o PartitionOperation) ChangesRows(partition string) bool {
 // ListOperationsAfter returns the operations whose version is above version.
 func (t *Table) ListOperationsAfter(version uint64) []PartitionOperation {
 	return t.Operations[sort.Search(len(t.Operations), func(index int) bool { return t.Operations[index].Version > version }):]
+}
+
+// HasDeleteAfter reports whether a DELETE statement applies to the rows that were saved in partition at insertVersion.
+func (t *Table) HasDeleteAfter(partition string, insertVersion uint64) bool {
+	return slices.ContainsFunc(t.ListOperationsAfter(insertVersion), func(o PartitionOperation) bool { return o.Kind == DeleteRows && o.ChangesRows(partition) })
 }
 
 // Visibility is what the operations of a table have done to a row.

@@ -21,3 +21,14 @@ func IsLateCommit(state *manifest.Manifest, formerName string) bool {
 func (b *Batch) IsReplayed(index int) bool {
 	return slices.ContainsFunc(b.Sources[index], func(file *File) bool { return !file.IsLateCommit })
 }
+
+// precedesDelete reports whether a DELETE of table, which can be nil, applies to rows of b.Blocks[index]. A late commit is then no new
+// insert, because its salvage omits those rows, and an equal insert without a token must not be its duplicate.
+func (b *Batch) precedesDelete(index int, table *manifest.Table) bool {
+	for position, source := range b.Sources[index] {
+		if table != nil && table.HasDeleteAfter(source.Partition, b.records[index][position].TableVersion) {
+			return true
+		}
+	}
+	return false
+}

@@ -90,7 +90,7 @@ type Batch struct {
 // OfferBlock returns b.Blocks[index] as the leader receives it. table has the drops that apply to the files, and is nil for a backup.
 func (b *Batch) OfferBlock(index int, table *manifest.Table) manifest.Block {
 	block := b.Blocks[index]
-	block.IsReplayed = b.IsReplayed(index)
+	block.IsReplayed = b.IsReplayed(index) || block.HasContentID() && b.precedesDelete(index, table)
 	if block.IsFromFile = !block.Stream.IsZero(); block.IsFromFile {
 		source := b.Sources[index][0]
 		block.SourcePosition = manifest.Position{Epoch: source.Epoch, Index: source.MaxIndex}

@@ -46,13 +46,10 @@ func (h History) findViewDoubt(share Share, verdict manifest.Verdict) Reason {
 	version := share.GetOriginalVersion()
 	// The clocks of two branches differ by less than the other half of the window.
 	mayBeForgotten := version < h.Views.ArchiveVersion && h.ClockSeconds > uint64(share.ClockSeconds)+manifest.CountedWindow.Seconds/2
-	isDelete := func(o manifest.PartitionOperation) bool {
-		return o.Kind == manifest.DeleteRows && o.ChangesRows(share.File.Partition)
-	}
 	switch {
 	case verdict.MayBeCounted || version < h.Views.UnknownBelow || mayBeForgotten:
 		return Counted
-	case h.IsDropped(share.File) || slices.ContainsFunc(h.Table.ListOperationsAfter(share.TableVersion), isDelete):
+	case h.IsDropped(share.File) || h.Table.HasDeleteAfter(share.File.Partition, share.TableVersion):
 		return Uncounted
 	}
 	return ""
