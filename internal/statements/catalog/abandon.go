@@ -200,9 +200,6 @@ func (r *restorer) endDivergence(ctx context.Context, o consensus.Observation) e
 		for _, summary := range response.AbandonedDDL {
 			r.addLoss("on %s, and not in the history of %s: %s", reports[index].Node, request.Source, summary)
 		}
-		for _, description := range response.DeletesToRepeat {
-			r.addLoss("the effect of %s on the parts that were merged since the earlier --abandon-ddl; repeat that DELETE", description)
-		}
 		// Two histories of one generation have used the same table versions and column IDs.
 		if generation := reports[index].Position.Head.Generation; generation >= response.Head.Generation {
 			r.minimumGeneration = max(r.minimumGeneration, generation+1)
@@ -224,8 +221,6 @@ type adoptRequest struct {
 type adoptResponse struct {
 	Head         consensus.Head `cbor:"1,keyasint"`           // Of the source.
 	AbandonedDDL []string       `cbor:"2,keyasint,omitempty"` // Empty if the node has not diverged from the source.
-	// DeletesToRepeat is the result of ddl.State.ListDeletesToRepeat for the two copies.
-	DeletesToRepeat []string `cbor:"3,keyasint,omitempty"`
 }
 
 // handleAdopt replaces a diverged copy by that of request.Source. It deletes neither the copy, nor the files of
@@ -241,7 +236,9 @@ func (c *Catalog) handleAdopt(ctx context.Context, request *adoptRequest) (*adop
 	}
 	response := &adoptResponse{Head: adopted.history.GetHead(), AbandonedDDL: c.listMissingDDL(local, adopted)}
 	if local.hasGenerationMissingFrom(adopted) {
-		response.DeletesToRepeat = adopted.state.ListDeletesToRepeat(local.state, c.config.FormatVersion.Get())
+		for _, description := range adopted.state.ListDeletesToRepeat(local.state, c.config.FormatVersion.Get()) {
+			response.AbandonedDDL = append(response.AbandonedDDL, fmt.Sprintf("(merges without %s, whose rows can stay; repeat that DELETE)", description))
+		}
 	}
 	if !request.IsNamed && local.hasGenerationMissingFrom(adopted) && adopted.hasGenerationMissingFrom(local) { // Only a clock orders the two.
 		return nil, fmt.Errorf("%s and %s continue two runs of --abandon-ddl that did not know of each other: run `lodestone restore --abandon-ddl --keep-catalog %[1]s` "+
