@@ -115,7 +115,9 @@ func (f *fixture) requireError(request client.Request, expectedCode errcode.Code
 // commitDDL runs a statement that stays pending in homeShard, and waits until the other shards have logged it.
 func (f *fixture) commitDDL(statement string) {
 	f.t.Helper()
-	f.requireError(client.Request{Query: statement, Settings: map[string]string{"distributed_ddl_task_timeout": "3"}}, errcode.Unfinished, "is in the catalog")
+	// The size of a drop cannot be measured without that shard.
+	settings := map[string]string{"distributed_ddl_task_timeout": "3", "max_table_size_to_drop": "0", "max_partition_size_to_drop": "0"}
+	f.requireError(client.Request{Query: statement, Settings: settings}, errcode.Unfinished, "is in the catalog")
 	for _, node := range f.Nodes[:3*(homeShard-1)] {
 		node.WaitForResult(f.t, "SELECT sum(pending_operations) FROM system.replicas", "0")
 	}

@@ -45,6 +45,8 @@ type Deduplication struct {
 	// HasAddedWindow says that MODIFY SETTING gave the table its deduplication window. An insert_fallback_token then still replaces the
 	// content of its insert, as it did in an attempt from before that statement.
 	HasAddedWindow bool `json:"has_added_window,omitempty"`
+	// ViewScopes has those of the present and the dropped views of Null tables that write to the table, from cluster format version 5.
+	ViewScopes []ViewScope `json:"view_scopes,omitempty"`
 }
 
 // HasChangedColumns reports whether an ALTER has added, dropped or redefined a column that an insert can supply.

@@ -10,7 +10,6 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/stream"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/settings"
-	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/query"
 	"lodestone.example/lodestone.git/internal/statements/streams"
 )
@@ -29,20 +28,31 @@ func (e *Engine) listStreams(ctx context.Context, request query.VirtualRead) ([]
 	if err := e.config.Catalog.Confirm(ctx); err != nil || e.config.Host.GetFormatVersion() < clusterformat.Version4 {
 		return nil, err
 	}
-	state := e.config.Catalog.GetState()
+	state, streamName := e.config.Catalog.GetState(), request.Equalities["name"]
 	var rows []streamRow
+	statusesByRead := map[[2]string][]streams.Status{}
 	for _, listed := range state.ListTables() {
-		// A producer can look a stream up under the name into which it inserts.
-		table, err := state.Resolve(ddl.GetName(listed.Definition))
-		if err != nil || !matchesTable(request, listed.Definition) || !listed.IsStored() && request.Equalities["table"] == "" {
+		// A producer looks a stream up under the name into which it inserts. Without that column, the rows of those names would be equal.
+		if !matchesTable(request, listed.Definition) || !listed.IsStored() && !request.UsedColumns["table"] {
 			continue
 		}
-		statuses, err := e.config.Streams.Read(ctx, table, request.Equalities["name"])
-		if err != nil {
-			return nil, err
-		}
-		for _, status := range statuses {
-			rows = append(rows, &tableItem[streams.Status]{listed.Definition, status})
+		for _, namespace := range state.ListStreamNamespaces(listed) {
+			storedName := namespace.GetStoredName(streamName)
+			key := [2]string{namespace.Table.UUID, storedName}
+			statuses, isRead := statusesByRead[key]
+			if !isRead {
+				var err error
+				if statuses, err = e.config.Streams.Read(ctx, namespace.Table, storedName); err != nil {
+					return nil, err
+				}
+				statusesByRead[key] = statuses
+			}
+			for _, status := range statuses {
+				var isListed bool
+				if status.Name, isListed = namespace.GetSentName(status.Name); isListed {
+					rows = append(rows, &tableItem[streams.Status]{listed.Definition, status})
+				}
+			}
 		}
 	}
 	return rows, nil

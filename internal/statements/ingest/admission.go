@@ -58,6 +58,8 @@ type Admission struct {
 	// suitsRelay says that the size and the flow of the insert are worth a relay. isRelayed says that its input is kept for one.
 	suitsRelay, isRelayed bool
 
+	source *Admission // See derive.
+
 	finishInFlow func()            // Nil after Release.
 	worker       *scheduler.Worker // Nil until acquireCPU needs it for the current lane and priority.
 
@@ -88,6 +90,7 @@ func (s *Service) Admit(ctx context.Context, request AdmissionRequest) (*Admissi
 	shard, memory, estimateBytes := 0, &a.lane.memory, a.estimateDecodedBytes()
 	if insert := request.Insert; insert != nil {
 		shard, a.isRelayed = insert.getShareKey(insert.getKnownShard()), a.suitsRelay && insert.canRelay()
+		estimateBytes = max(estimateBytes, min(estimateBytes*int64(len(insert.derived)), s.spillBytes)) // Each view can keep all rows.
 	}
 	switch {
 	case a.isRelayed:
@@ -123,6 +126,19 @@ func (s *Service) classifyInsert(ctx context.Context, request AdmissionRequest) 
 	a.sizeBytes = min(a.sizeBytes, s.spillBytes/expansionFactor)
 	a.deadline = now.Add(min(time.Duration(a.sizeBytes)*deadlineDelayPerByte, maxSizeDeadlineDelay) + getPriorityDelay(a.priority))
 	return a
+}
+
+// derive returns the admission of an insert whose rows derive from those of a. It must not wait, because a holds memory. It grows into the
+// estimate of a instead.
+func (a *Admission) derive() *Admission {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	derived := &Admission{
+		ctx: a.ctx, service: a.service, connection: &Connection{}, lane: a.lane, memory: a.memory, source: a,
+		startTime: a.startTime, waitTime: a.waitTime, deadline: a.deadline, priority: a.priority, isBusy: a.isBusy,
+	}
+	derived.estimateTimer = time.AfterFunc(estimateLifetime, derived.handleSlowUpload)
+	return derived
 }
 
 func (a *Admission) estimateDecodedBytes() int64 {

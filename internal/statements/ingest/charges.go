@@ -108,9 +108,14 @@ func (a *Admission) updateMemory() error {
 	usedBytes += a.windowBytes
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	isGrowing := usedBytes > a.reservedBytes
+	growthBytes := usedBytes - a.reservedBytes
+	isGrowing := growthBytes > 0
 	a.usedBytes = usedBytes
 	totalBytes := a.adjustReservation()
+	if a.source != nil {
+		a.source.transferEstimate(growthBytes)
+		totalBytes = a.memory.getUsed()
+	}
 	a.hasExceededCapacity = a.hasExceededCapacity || isGrowing && totalBytes > a.memory.capacity
 	if isGrowing && totalBytes > 2*a.memory.capacity {
 		if usedBytes-a.bufferedBytes > 2*a.memory.capacity {
@@ -128,6 +133,14 @@ func (a *Admission) reserveForMerge(sizeBytes int64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.estimateBytes, a.usedBytes = 0, sizeBytes
+	a.adjustReservation()
+}
+
+// transferEstimate lowers the estimate by what a derived admission has added to its own reservation.
+func (a *Admission) transferEstimate(sizeBytes int64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.estimateBytes = max(a.estimateBytes-max(sizeBytes, 0), 0)
 	a.adjustReservation()
 }
 

@@ -29,15 +29,15 @@ const (
 // Nothing is saved once the client connection of ctx has closed.
 func (i *Insert) Commit(ctx context.Context) (Result, error) {
 	defer i.Abort()
-	if i.options.Sink != nil {
-		return i.commitSink(ctx)
-	}
 	if i.relayOutcome != nil {
 		return i.finishCommit(*i.relayOutcome)
 	}
 	if i.deferredError != nil {
 		result, err := i.settleInputError(ctx)
 		return result, i.ExplainRefusal(err)
+	}
+	if i.options.Sink != nil {
+		return i.commitSink(ctx)
 	}
 	if i.result.RowCount == 0 && i.input.Kind != identity.Stream {
 		return Result{}, nil
@@ -75,10 +75,12 @@ func (i *Insert) finishCommit(result outcome) (Result, error) {
 // saveRows selects the identity of the insert.
 func (i *Insert) saveRows(ctx context.Context) outcome {
 	switch {
-	case i.input.Kind == identity.Stream:
-		return i.saveStreamBatch(ctx)
-	case i.hasher == nil:
+	case i.input.Kind == identity.Random:
 		return i.saveInAnyShard(ctx)
+	case i.options.Source != nil:
+		return i.saveDerived(ctx)
+	case i.input.Kind == identity.Stream:
+		return i.saveStreamBatch(ctx, i.makeStreamIdentity())
 	case i.content != nil && !i.content.IsIdentifiedByToken():
 		i.content.ComputeIdentities()
 		return i.followDefinition(ctx, func() outcome {
@@ -165,11 +167,14 @@ func (i *Insert) findHomes(target insertid.Identity) growth.Homes {
 }
 
 func (i *Insert) makeRequest(target insertid.Identity) insertid.Request {
-	homes := i.findHomes(target)
+	homes, assignmentHash := i.findHomes(target), i.assignment.ComputeHash(&i.input, len(i.partitions))
+	if target.IsDerived {
+		assignmentHash = i.derivedAssignment.ComputeHash(len(i.partitions))
+	}
 	return insertid.Request{
 		Identity: target, Table: i.table, Shard: homes.Present, FormerShards: homes.Former,
 		PartitionIDs:   column.MapSlice(i.partitions, func(partition *partitionRows) string { return partition.id }),
-		AssignmentHash: i.assignment.ComputeHash(&i.input, len(i.partitions)),
+		AssignmentHash: assignmentHash,
 	}
 }
 

@@ -46,6 +46,8 @@ type Options struct {
 	SourceQuery string
 	// Sink, if not nil, takes the rows in place of a shard.
 	Sink Sink
+	// Source, if not nil, is the insert whose Sink supplies the rows. It needs IsUnordered, and the same kind of identity.
+	Source *Insert
 	// Origin is set if another node has received and relayed the insert.
 	Origin *Origin
 	// ResolveAgain resolves the statement's table name in a confirmed catalog, after cause has suggested that it has changed.
@@ -73,12 +75,18 @@ type Insert struct {
 	options Options
 
 	input insertid.Input
-	// hasher is nil for a random identity, and content unless the table can identify the insert by its content.
+	// hasher is nil for a random identity and until hashDerivedRows, and content unless the table can identify the insert by its content.
 	hasher  *insertid.Hasher
 	content *contentid.Identifier
 	// isHashComplete says that all rows are read, and hasEnded that Abort has run.
 	isHashComplete, hasEnded bool
 	deferredError            error // See DeferInputError.
+
+	// derived has the inserts whose Options.Source is this one, and sourceIdentity what Commit passes to them.
+	derived        []*Insert
+	sourceIdentity insertid.Identity
+	// derivedAssignment is set for an insert with a Source and without a random identity.
+	derivedAssignment *insertid.DerivedAssignment
 
 	admission  *Admission
 	partitions []*partitionRows
@@ -121,13 +129,17 @@ func (s *Service) Begin(ctx context.Context, table *schema.Table, options Option
 	if err := insert.resolveColumns(); err != nil {
 		return nil, err
 	}
-	switch insert.input.Kind {
-	case identity.Stream:
+	switch kind := insert.input.Kind; {
+	case options.Source != nil:
+		insert.beginDerived()
+	case kind == identity.Stream:
 		insert.hasher = insertid.NewHasher(&insert.input, nil)
-	case identity.Token:
-		insert.input.GetDigestSeed = sync.OnceValue(insert.selectDigestSeed)
+	case kind == identity.Token:
+		if options.Sink == nil { // The targets of one hash could have records with different seeds.
+			insert.input.GetDigestSeed = sync.OnceValue(insert.selectDigestSeed)
+		}
 		insert.hasher = insertid.NewHasher(&insert.input, nil)
-	case identity.Content:
+	case kind == identity.Content:
 		insert.hasher = insertid.NewHasher(&insert.input, s.contents.GetDigestKey())
 		insert.content = s.contents.NewIdentifier(&insert.input, insert.hasher, contentid.Host{
 			Reserve: insert.ReserveDecoded, ConvertVector: insert.convertVector, EstimateDefaultBytes: insert.estimateDefaultBytes,
@@ -260,7 +272,11 @@ func (i *Insert) AppendAll(reader format.Reader) error {
 }
 
 func (i *Insert) admitOnce(sizeBytes int) (err error) {
-	if i.admission == nil {
+	switch {
+	case i.admission != nil:
+	case i.options.Source != nil:
+		i.admission = i.options.Source.admission.derive()
+	default:
 		i.admission, err = i.service.Admit(i.ctx, AdmissionRequest{Insert: i, SizeBytes: int64(sizeBytes)})
 	}
 	return err

@@ -26,8 +26,14 @@ var errBypassed = errcode.New(errcode.TooFewLiveReplicas, "the shard is down or 
 
 // canQueue requires a token, which makes any number of attempts count once.
 func (i *Insert) canQueue() bool {
-	return i.input.Kind == identity.Token && i.options.ShardID == 0 && i.options.Origin == nil && i.options.Sink == nil && i.spill == nil &&
+	return i.input.Kind == identity.Token && i.options.ShardID == 0 && i.options.Origin == nil && i.spill == nil &&
 		i.table.RequestsInsertQueue() && i.table.HasInsertQueue() && i.service.config.QueueShards != nil
+}
+
+func (i *Insert) canQueuePartitions(home int) bool {
+	return !slices.ContainsFunc(i.partitions, func(partition *partitionRows) bool {
+		return !insertqueue.CanQueuePartition(i.table, home, partition.id)
+	})
 }
 
 func (i *Insert) getMonitor() *shardMonitor {
@@ -78,10 +84,7 @@ func (i *Insert) WatchShard(ctx context.Context, shardNumber int) (_ context.Con
 
 // writeOrQueue saves the rows in their home. If that is down or slow, it saves them in the queue of another shard.
 func (i *Insert) writeOrQueue(ctx context.Context, target insertid.Request) outcome {
-	needsHome := func(partition *partitionRows) bool { // No former home has a longer number.
-		return !insertqueue.CanQueuePartition(i.table, target.Shard, partition.id)
-	}
-	if !i.canQueue() || slices.ContainsFunc(i.partitions, needsHome) {
+	if !i.canQueue() || !i.canQueuePartitions(target.Shard) { // No former home has a longer number.
 		return i.writeRows(ctx, target)
 	}
 	result := i.writeDirectly(ctx, target)
@@ -117,6 +120,33 @@ func (i *Insert) writeOrQueue(ctx context.Context, target insertid.Request) outc
 		result.err = errcode.New(errcode.TooManyParts, "%w; the home of the insert: %v", refusal, result.err)
 	}
 	return result
+}
+
+// lookUpOrBypass returns the outcome of request.LookUp. If the insert would be queued for a home, that counts as not having the token.
+func (i *Insert) lookUpOrBypass(ctx context.Context, request insertid.Request) error {
+	for _, home := range append(slices.Clip(request.FormerShards), request.Shard) {
+		single := request
+		single.Shard, single.FormerShards = home, nil
+		lookUp := func(ctx context.Context) error {
+			result, _ := single.LookUp(ctx, i.service.config.Shards)
+			return result.Err
+		}
+		result := outcome{bypassedShard: home}
+		if !i.canQueue() || !i.getMonitor().isBypassed(home) {
+			result = i.runWatchedLookup(ctx, home, lookUp)
+		}
+		switch {
+		case result.bypassedShard == 0:
+		case i.canQueuePartitions(home) && !i.hasKnownConflict(ctx, single):
+			continue
+		default:
+			result.err = lookUp(ctx)
+		}
+		if !errors.Is(result.err, insertid.ErrAbsent) {
+			return result.err
+		}
+	}
+	return insertid.ErrAbsent
 }
 
 // hasKnownConflict reports whether a replica that answers, in any home of the token, has it with other values. Only the leader of

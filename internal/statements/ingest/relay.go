@@ -33,10 +33,12 @@ type Origin struct {
 
 // getKnownShard returns the shard of the insert, or 0 if only its rows will tell.
 func (i *Insert) getKnownShard() int {
-	switch i.input.Kind {
-	case identity.Token:
+	switch {
+	case i.options.Sink != nil:
+		return 0
+	case i.input.Kind == identity.Token:
 		return i.selectShard(insertid.Identity{RoutingID: identity.MakeTokenID(i.input.GetToken()), IsToken: true})
-	case identity.Stream:
+	case i.input.Kind == identity.Stream:
 		return i.selectShard(insertid.Identity{Stream: i.options.Stream})
 	}
 	return i.options.ShardID
@@ -44,7 +46,7 @@ func (i *Insert) getKnownShard() int {
 
 // getShareKey returns the key of shardNumber in a limiter.
 func (i *Insert) getShareKey(shardNumber int) int {
-	if i.table.ShardCount <= 1 || i.options.Sink != nil {
+	if i.table.ShardCount <= 1 {
 		return 0
 	}
 	return shardNumber

@@ -67,6 +67,9 @@ func (i *Insert) adoptDefinition(table *schema.Table) error {
 	if i.content != nil && i.content.CanChangeScope(table, tableLayout) {
 		return i.createOutdatedError()
 	}
+	if err := i.hashDerivedRows(); err != nil {
+		return err
+	}
 	for _, partition := range i.partitions {
 		partition.hasUnexpiredRun = partition.hasUnexpiredRun || partition.runs != nil &&
 			(table.TTL != i.table.TTL || table.TTLFunctionVersion != i.table.TTLFunctionVersion)

@@ -81,6 +81,9 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 		return err
 	}
 	if i.options.Sink != nil {
+		if i.hasher != nil {
+			i.hasher.AddBatch(batch, supplied)
+		}
 		return i.passToSink(block)
 	}
 	if i.table.IsRollupSource() {
@@ -97,6 +100,9 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 			return errcode.New(errcode.BadArguments, "the partition key of table %s puts a row of partition ID '%s' into another one", i.table.GetQualifiedName(), manifest.TrimCopyPrefix(copyID))
 		}
 		partitions[0].ID = copyID
+	}
+	if i.derivedAssignment != nil && !i.isHashComplete {
+		i.derivedAssignment.AddRows(i.layout, partitions, supplied, rowCount)
 	}
 	if i.hasher != nil && !i.isHashComplete {
 		if err := i.hashBatch(batch, supplied, block, partitions); err != nil {

@@ -98,6 +98,9 @@ func (i *Insert) getSpillBytes(isOverCapacity bool) int64 {
 
 // spillRuns frees the buffered rows. The caller holds a CPU slot.
 func (i *Insert) spillRuns(shouldFreeMemory bool) error {
+	if err := i.hashDerivedRows(); err != nil {
+		return err
+	}
 	if i.spill == nil {
 		i.spill = &spill{}
 		i.spill.referenceCount.Store(1)

@@ -51,14 +51,20 @@ func (s *Service) checkStreamOptions(options Options) error {
 	return stream.CheckRange(options.Stream)
 }
 
+func (i *Insert) makeStreamIdentity() insertid.Identity {
+	return i.bindStream(insertid.Identity{ContentHash: i.hasher.SumValues(0).JoinInputHash(schema.ContentHash{})})
+}
+
+// bindStream returns target with the offsets of the insert.
+func (i *Insert) bindStream(target insertid.Identity) insertid.Identity {
+	target.BlockID, target.Stream, target.SourceEndOffset = stream.MakeBlockID(i.options.Stream), i.options.Stream, i.options.SourceEndOffset
+	return target
+}
+
 // saveStreamBatch follows a change of the columns, a move of the stream, and a concurrent batch that has not been decided.
-func (i *Insert) saveStreamBatch(ctx context.Context) outcome {
+func (i *Insert) saveStreamBatch(ctx context.Context, target insertid.Identity) outcome {
 	if i.options.MustBeEmpty && i.result.RowCount > 0 { // A client that always sets it could lose the body of a retry unnoticed.
 		return outcome{err: errcode.New(errcode.BadArguments, "insert_stream_is_empty is 1, but the batch has %d rows", i.result.RowCount)}
-	}
-	target := insertid.Identity{
-		BlockID: stream.MakeBlockID(i.options.Stream), Stream: i.options.Stream, SourceEndOffset: i.options.SourceEndOffset,
-		ContentHash: i.hasher.SumValues(0).JoinInputHash(schema.ContentHash{}),
 	}
 	deadline := time.Now().Add(handoverTimeout)
 	for pause := minHandoverPause; ; pause = min(2*pause, maxHandoverPause) {

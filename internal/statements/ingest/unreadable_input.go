@@ -55,6 +55,9 @@ func (i *Insert) findInput(ctx context.Context) error {
 	if i.content != nil {
 		return i.content.FindInput(ctx)
 	}
+	if i.options.Sink != nil {
+		return i.findDerivedInput(ctx)
+	}
 	request := i.makeRequest(i.input.MakeInputIdentity())
 	result, _ := request.LookUp(ctx, i.service.config.Shards)
 	return result.Err
@@ -73,6 +76,8 @@ func (i *Insert) settleInputError(ctx context.Context) (Result, error) {
 	case errcode.Get(err).IsRetryable():
 		i.recordOtherSeed(err)
 		return Result{}, err
+	case len(i.derived) > 1 && !errors.Is(err, insertid.ErrAbsent):
+		return Result{}, explainSavedViews(i.deferredError)
 	}
 	return Result{}, i.deferredError
 }

@@ -12,7 +12,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/identity"
-	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/statements/catalog"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
@@ -68,8 +67,8 @@ func (i *Input) BeginViewInsert(ctx context.Context, view *schema.Table, transfo
 	return i.Ingest.Begin(ctx, i.state.FindTableByUUID(view.View.TargetUUID).Definition, options)
 }
 
-// BeginInsert starts an insert into a Null table. Each view writes one insert, with the offsets of options, or with a token
-// that derives from that of options and the name of the view, and never from its values. Nothing is written before all views have processed all rows.
+// BeginInsert starts an insert into a Null table. Each view writes one insert, with the token or the stream of options in the scope of
+// that view. Nothing is written before all views have processed all rows.
 func (i *Input) BeginInsert(ctx context.Context, options ingest.Options) (*ingest.Insert, error) {
 	definition := i.Table.Definition
 	if definition.Engine != schema.NullEngine {
@@ -81,24 +80,25 @@ func (i *Input) BeginInsert(ctx context.Context, options ingest.Options) (*inges
 		_, confirmError := i.confirmCurrent(ctx, err)
 		return nil, cmp.Or(confirmError, err)
 	}
+	options.Deduplicate = false // Different inserts can have equal results.
 	sink := &viewSink{ctx: ctx, input: i, mustBeEmpty: options.MustBeEmpty}
+	sourceOptions := options
+	sourceOptions.Sink, sourceOptions.ShardID = sink, 0
+	sourceOptions.ResolveAgain = func(ctx context.Context, cause error) (*schema.Table, error) {
+		_, err := i.confirmCurrent(ctx, cause)
+		return definition, err
+	}
+	var err error
+	if sink.source, err = i.Ingest.Begin(ctx, definition, sourceOptions); err != nil {
+		return nil, err
+	}
 	for _, view := range i.Views {
 		if err := sink.addView(view, options); err != nil {
-			sink.Abort()
+			sink.source.Abort()
 			return nil, fmt.Errorf("view %s: %w", ddl.GetName(view), err)
 		}
 	}
-	insert, err := i.Ingest.Begin(ctx, definition, ingest.Options{
-		Sink: sink, Columns: options.Columns, Priority: options.Priority, User: options.User, AllowsMaterialized: options.AllowsMaterialized,
-		IsUnordered: options.IsUnordered, ResolveAgain: func(ctx context.Context, cause error) (*schema.Table, error) {
-			_, err := i.confirmCurrent(ctx, cause)
-			return definition, err
-		},
-	})
-	if err != nil {
-		sink.Abort()
-	}
-	return insert, err
+	return sink.source, nil
 }
 
 // viewSink implements ingest.Sink.
@@ -106,8 +106,8 @@ type viewSink struct {
 	ctx         context.Context
 	input       *Input
 	mustBeEmpty bool
+	source      *ingest.Insert
 	writers     []viewWriter
-	hasRows     bool
 }
 
 type viewWriter struct {
@@ -121,12 +121,12 @@ func (s *viewSink) addView(view *schema.Table, options ingest.Options) error {
 	if err != nil {
 		return err
 	}
-	for _, token := range []*string{&options.Token, &options.FallbackToken} {
-		if *token != "" {
-			*token = fmt.Sprintf("view %s: %s", ddl.GetName(view), *token)
-		}
+	scope := s.input.state.GetViewScope(view)
+	options.Token, options.FallbackToken = scope.MakeToken(options.Token), scope.MakeToken(options.FallbackToken)
+	if !options.Stream.IsZero() {
+		options.Stream.Name = scope.StreamPrefix + options.Stream.Name
 	}
-	options.Deduplicate, options.AllowsMaterialized, options.IsUnordered, options.SourceQuery = false, false, true, ""
+	options.Source, options.AllowsMaterialized, options.IsUnordered, options.SourceQuery = s.source, false, true, ""
 	insert, err := s.input.BeginViewInsert(s.ctx, view, transform, options)
 	if err != nil {
 		transform.Release()
@@ -136,15 +136,8 @@ func (s *viewSink) addView(view *schema.Table, options ingest.Options) error {
 	return nil
 }
 
-func (s *viewSink) GetIdentityKind() identity.Kind {
-	if len(s.writers) == 0 {
-		return identity.Random
-	}
-	return s.writers[0].insert.GetIdentityKind()
-}
-
 func (s *viewSink) Append(block *column.Block) error {
-	if s.hasRows = true; s.mustBeEmpty {
+	if s.mustBeEmpty {
 		return errcode.New(errcode.BadArguments, "insert_stream_is_empty is 1, but the batch has rows")
 	}
 	columns := s.input.Table.Definition.Columns
@@ -159,32 +152,18 @@ func (s *viewSink) Append(block *column.Block) error {
 	return nil
 }
 
-// checkTokens keeps one view from storing an insert whose token another view has saved with other rows.
-func (s *viewSink) checkTokens(ctx context.Context) error {
-	if !s.hasRows || len(s.writers) == 1 && s.writers[0].insert.HasRows() { // That commit is the check.
-		return nil
-	}
-	return cmp.Or(wait.RunAll(len(s.writers)+1, len(s.writers), func(index int) error {
-		return s.writers[index].explainError(s.writers[index].insert.CheckToken(ctx))
-	})...)
-}
-
 func (w viewWriter) explainError(err error) error {
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, shard.ErrTokenConflict):
-		return fmt.Errorf("view %s: %w; if the view has changed since an earlier attempt, that attempt is saved in it", ddl.GetName(w.view), err)
-	}
 	return fmt.Errorf("view %s: %w", ddl.GetName(w.view), err)
 }
 
 func (s *viewSink) Commit(ctx context.Context) (ingest.Result, error) {
-	if s.GetIdentityKind() == identity.Stream { // The only writer commits its offsets, also without rows.
+	if s.source.GetIdentityKind() == identity.Stream { // The only writer commits its offsets, also without rows.
 		return s.writers[0].insert.Commit(ctx)
 	}
-	if err := s.checkTokens(ctx); err != nil {
-		return ingest.Result{}, err
+	for index, err := range s.source.CheckDerivedTokens(ctx) {
+		if err != nil {
+			return ingest.Result{}, s.writers[index].explainError(err)
+		}
 	}
 	results := make([]ingest.Result, len(s.writers))
 	errs := wait.RunAll(len(s.writers)+1, len(s.writers), func(index int) (err error) {
@@ -199,19 +178,21 @@ func (s *viewSink) Commit(ctx context.Context) (ingest.Result, error) {
 	switch {
 	case failedIndex >= 0 && savedIndex >= 0: // Any other code would say that nothing was stored.
 		advice := "a retry with the same token completes the insert"
-		if s.GetIdentityKind() == identity.Random {
+		if s.source.GetIdentityKind() == identity.Random {
 			advice = "without an insert_deduplication_token, a retry stores the former again"
 		}
 		return ingest.Result{}, errcode.New(errcode.UnknownStatusOfInsert, "the view %s has saved its rows, but %s has failed; %s: %s",
 			ddl.GetName(s.writers[savedIndex].view), ddl.GetName(s.writers[failedIndex].view), advice, errs[failedIndex].Error())
 	case failedIndex >= 0:
 		return ingest.Result{}, s.writers[failedIndex].explainError(errs[failedIndex])
-	case savedIndex >= 0 || !s.hasRows:
-		return ingest.Result{}, nil
+	}
+	isQueued := slices.ContainsFunc(results, func(result ingest.Result) bool { return result.IsQueued })
+	if savedIndex >= 0 || !s.source.HasRows() {
+		return ingest.Result{IsQueued: isQueued}, nil
 	}
 	// No shard has checked the version of the catalog, which can lack a view that would store the rows.
 	_, err := s.input.confirmCurrent(ctx, errors.New("no view stores the rows of the insert"))
-	return ingest.Result{Duplicate: slices.ContainsFunc(results, func(result ingest.Result) bool { return result.Duplicate })}, err
+	return ingest.Result{Duplicate: slices.ContainsFunc(results, func(result ingest.Result) bool { return result.Duplicate }), IsQueued: isQueued}, err
 }
 
 func (s *viewSink) Abort() {

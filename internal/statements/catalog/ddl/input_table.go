@@ -115,7 +115,9 @@ func (p *planner) alterInputTable(previous *Table, commands []sql.AlterCommand) 
 			p.describeCommand(table.Definition, command)
 		}
 	}
-	table.Definition.Deduplication = schema.Deduplication{}
+	if table.Definition.Engine == schema.KafkaEngine {
+		table.Definition.Deduplication = schema.Deduplication{}
+	}
 	return p.putInputTable(table, previous.Definition)
 }
 
@@ -130,7 +132,9 @@ func (p *planner) defineInputView(view *schema.Table, statement *sql.CreateView,
 		}
 	}
 	p.fenceViewTargets(source.UUID)
-	p.fenceTable(view.View.TargetUUID)
+	if fenced := p.fenceTable(view.View.TargetUUID); fenced != nil && source.Engine == schema.NullEngine {
+		p.addViewScope(view, source, fenced.Definition)
+	}
 	return nil
 }
 
@@ -138,7 +142,9 @@ func (p *planner) defineInputView(view *schema.Table, statement *sql.CreateView,
 func (p *planner) fenceInputViews() {
 	for _, uuid := range p.change.DroppedTables {
 		if view := p.state.FindTableByUUID(uuid).Definition.View; view != nil && p.state.FindTableByUUID(view.SourceUUID).Definition.IsInput() {
-			p.fenceTable(view.TargetUUID)
+			if target := p.fenceTable(view.TargetUUID); target != nil {
+				p.recordViewScopes(target.Definition)
+			}
 		}
 	}
 }

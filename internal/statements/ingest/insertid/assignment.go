@@ -82,7 +82,7 @@ func (a *Assignment) hashUnorderedRows(table *schema.Table, partition layout.Par
 	}
 	hashers := a.unordered
 	if hashers[partition.ID] == nil {
-		hashers[partition.ID] = &unorderedHasher{}
+		hashers[partition.ID] = &unorderedHasher{skipsDigests: true}
 	}
 	hashers[partition.ID].addRows(table.Columns, supplied, rowCount)
 }

@@ -54,7 +54,7 @@ func NewHasher(input *Input, digestKey *[16]byte) *Hasher {
 		return h
 	}
 	h.values.sortsMaps = hasMapColumn(table.Columns) || hasMapColumn(table.Deduplication.DroppedColumns)
-	if h.values.sortsMaps && input.GetToken() != "" {
+	if h.values.sortsMaps && input.GetToken() != "" && !table.IsInput() {
 		h.unsortedValues = newValueHasher()
 	}
 	return h

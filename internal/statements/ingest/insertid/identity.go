@@ -35,6 +35,8 @@ type Identity struct {
 	SourceEndOffset uint64
 	// PrecedesFence says that only an insert from before the shard's fence can have this identity. See window.IsFenceInWindow.
 	PrecedesFence bool
+	// IsDerived says that the hashes are those of an insert into a Null table, and the rows those of a view.
+	IsDerived bool
 	// Refusal, if not nil, marks an identity whose rows can belong to this insert or to another. It is the outcome if the shard
 	// has such rows. Nothing is written under it.
 	Refusal error

@@ -1,0 +1,61 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+)
+
+// StreamNamespace maps the names of the streams that are sent under one name of a table to those in the stored Table.
+type StreamNamespace struct {
+	Table  *schema.Table
+	prefix string
+	// otherScopes has those of Table, if the streams of other Null tables are to be omitted.
+	otherScopes []schema.ViewScope
+}
+
+// GetStoredName returns the empty string for the empty string.
+func (n StreamNamespace) GetStoredName(sentName string) string {
+	if sentName == "" {
+		return ""
+	}
+	return n.prefix + sentName
+}
+
+// GetSentName is the inverse of GetStoredName. It reports whether the stream belongs to the namespace.
+func (n StreamNamespace) GetSentName(storedName string) (string, bool) {
+	if n.prefix != "" {
+		return strings.CutPrefix(storedName, n.prefix)
+	}
+	return storedName, !slices.ContainsFunc(n.otherScopes, func(scope schema.ViewScope) bool {
+		return scope.StreamPrefix != "" && strings.HasPrefix(storedName, scope.StreamPrefix)
+	})
+}
+
+// ListStreamNamespaces returns the namespaces of any table. A Null table has one for each target, because a producer can have sent its
+// streams while it had only one view.
+func (s *State) ListStreamNamespaces(table *Table) (namespaces []StreamNamespace) {
+	definition := table.Definition
+	var views []*schema.Table
+	switch {
+	case definition.Engine == schema.NullEngine:
+		views = s.ListViewsFrom(definition.UUID)
+	case definition.View != nil:
+		views = []*schema.Table{definition}
+	default:
+		if stored, err := s.Resolve(GetName(definition)); err == nil {
+			return []StreamNamespace{{Table: stored}}
+		}
+	}
+	for _, view := range views {
+		namespace := StreamNamespace{Table: s.FindTableByUUID(view.View.TargetUUID).Definition}
+		if s.FindTableByUUID(view.View.SourceUUID).Definition.Engine == schema.NullEngine {
+			namespace.prefix, namespace.otherScopes = s.GetViewScope(view).StreamPrefix, namespace.Table.Deduplication.ViewScopes
+		}
+		if !slices.ContainsFunc(namespaces, func(other StreamNamespace) bool { return other.Table == namespace.Table }) {
+			namespaces = append(namespaces, namespace)
+		}
+	}
+	return namespaces
+}

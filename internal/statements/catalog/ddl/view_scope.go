@@ -1,0 +1,104 @@
+package ddl
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+)
+
+// This file keeps the schema.ViewScope of each view of a Null table across DROP VIEW, CREATE and RESTORE.
+
+// maximumViewScopeCount bounds the growth of a definition. Only the scopes of dropped views are removed, the oldest first.
+const maximumViewScopeCount = 128
+
+// GetViewScope returns the scope of a view of a Null table.
+func (s *State) GetViewScope(view *schema.Table) schema.ViewScope {
+	source, target := s.FindTableByUUID(view.View.SourceUUID).Definition, s.FindTableByUUID(view.View.TargetUUID).Definition
+	return target.GetViewScope(GetName(view).String(), GetName(source).String())
+}
+
+// listViewScopes returns the scopes of target: those of dropped views, and those of its views before the statement, recorded or not.
+func (p *planner) listViewScopes(target *schema.Table) (dropped, used []schema.ViewScope) {
+	for _, view := range p.state.ListViewsTo(target.UUID) {
+		if p.state.FindTableByUUID(view.View.SourceUUID).Definition.Engine == schema.NullEngine {
+			scope := p.state.GetViewScope(view)
+			scope.QueryHash = hashViewQuery(view)
+			used = append(used, scope)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(target.Deduplication.ViewScopes), func(scope schema.ViewScope) bool {
+		return slices.ContainsFunc(used, func(other schema.ViewScope) bool { return other.ViewName == scope.ViewName })
+	}), used
+}
+
+func hashViewQuery(view *schema.Table) uint32 { return uint32(xxh3.HashString(view.View.Query)) }
+
+// findReplacedScope returns the index of the last of dropped with the name of added, or else with its query, or else with its source, or -1.
+func findReplacedScope(dropped []schema.ViewScope, added schema.ViewScope) int {
+	for _, matches := range []func(schema.ViewScope) bool{
+		func(scope schema.ViewScope) bool { return scope.ViewName == added.ViewName },
+		func(scope schema.ViewScope) bool {
+			return scope.SourceName == added.SourceName && scope.QueryHash == added.QueryHash
+		},
+		func(scope schema.ViewScope) bool { return scope.SourceName == added.SourceName },
+	} {
+		for index, scope := range slices.Backward(dropped) {
+			if matches(scope) {
+				return index
+			}
+		}
+	}
+	return -1
+}
+
+// recordViewScopes precedes the drop of a view from target, which the change owns.
+func (p *planner) recordViewScopes(target *schema.Table) {
+	if p.FormatVersion.Get() >= clusterformat.Version5 {
+		dropped, used := p.listViewScopes(target)
+		target.Deduplication.ViewScopes = append(dropped, used...)
+	}
+}
+
+// addViewScope gives a new view the scope of the dropped one that it replaces, or else a new one. The change owns target.
+func (p *planner) addViewScope(view, source, target *schema.Table) {
+	if p.FormatVersion.Get() < clusterformat.Version5 {
+		return
+	}
+	dropped, used := p.listViewScopes(target)
+	added := schema.ViewScope{ViewName: GetName(view).String(), SourceName: GetName(source).String(), QueryHash: hashViewQuery(view)}
+	hasSource := func(scope schema.ViewScope) bool { return scope.SourceName == added.SourceName }
+	all := slices.Concat(used, dropped)
+	replacedIndex := findReplacedScope(dropped, added)
+	// The version of the target is one that no other scope has used.
+	switch added.Label = added.ViewName; {
+	case replacedIndex >= 0:
+		added.Label, added.StreamPrefix = dropped[replacedIndex].Label, dropped[replacedIndex].StreamPrefix
+		dropped = slices.Delete(dropped, replacedIndex, replacedIndex+1)
+	case slices.ContainsFunc(all, func(scope schema.ViewScope) bool { return scope.Label == added.Label }):
+		added.Label = fmt.Sprintf("%s #%d", added.Label, target.Version)
+	}
+	if index := slices.IndexFunc(all, hasSource); index >= 0 {
+		added.StreamPrefix = all[index].StreamPrefix
+	} else if replacedIndex < 0 && len(all) > 0 {
+		added.StreamPrefix = fmt.Sprintf("@%d/", target.Version)
+	}
+	keptCount := min(max(maximumViewScopeCount-len(used)-1, 0), len(dropped))
+	target.Deduplication.ViewScopes = slices.Concat(dropped[len(dropped)-keptCount:], used, []schema.ViewScope{added})
+}
+
+// restoreViewScope gives view, from source to target, the scope that it has in the backup.
+func (p *planner) restoreViewScope(view, source, target *schema.Table, backedUp schema.ViewScope) error {
+	scope := backedUp
+	if scope.ViewName, scope.SourceName = GetName(view).String(), GetName(source).String(); scope == target.GetViewScope(scope.ViewName, scope.SourceName) {
+		return nil
+	}
+	scopes := slices.DeleteFunc(slices.Clone(target.Deduplication.ViewScopes), func(other schema.ViewScope) bool {
+		return other.Label == scope.Label || other.ViewName == scope.ViewName
+	})
+	target.Deduplication.ViewScopes = append(scopes, scope)
+	return p.FormatVersion.Get().Require(clusterformat.Version5, "a RESTORE that renames a view of a Null table")
+}
