@@ -33,6 +33,8 @@ type Export struct {
 	*part.Snapshot
 	Offsets []schema.StreamRange
 	g       *group
+	// detachedThrough is manifest.Manifest.ListDetachedThrough.
+	detachedThrough map[string]uint64
 }
 
 // OpenExport returns an export that includes every insert acknowledged before the call, at a table version of at least minimumVersion.
@@ -48,6 +50,7 @@ func (h *Host) OpenExport(ctx context.Context, tableUUID string, minimumVersion 
 		if index < machine.Manifest().Index() || machine.GetStatus().SalvageCount > 0 || !machine.Manifest().IsAt(machine.GetTable()) {
 			return errcode.New(errcode.AllReplicasAreStale, "replica %s lacks parts or DDL, or has salvage pending", h.node.Name)
 		}
+		export.detachedThrough = machine.Manifest().ListDetachedThrough()
 		export.Offsets, err = machine.GetStreamShard().ListBackupRanges()
 		return err
 	}})

@@ -20,6 +20,8 @@ type Backup struct {
 	Base      *BackupLocation // The setting base_backup.
 	ID        string          // The setting id.
 	IsAsync   bool
+	// DeletingClusterIDs is the setting apply_deletes_of_clusters. It is nil only without that.
+	DeletingClusterIDs []string
 }
 
 // BackupElement names a table, a database if Name.Name is empty, or all databases if Name is zero.
@@ -145,6 +147,8 @@ func (p *parser) parseBackupSetting(statement *Backup) {
 		statement.Base = new(p.parseBackupLocation())
 	case "id":
 		statement.ID = p.parseString()
+	case "apply_deletes_of_clusters":
+		statement.DeletingClusterIDs = append([]string{}, strings.Fields(strings.ReplaceAll(p.parseString(), ",", " "))...)
 	case "async":
 		var err error
 		if statement.IsAsync, err = strconv.ParseBool(p.parseSettingValue(name)); err != nil {
@@ -155,7 +159,7 @@ func (p *parser) parseBackupSetting(statement *Backup) {
 	}
 }
 
-// RenameSources returns query, a formatted SELECT, with the result of rename for the name of each table in a FROM clause.
+// RenameSources returns query, a formatted SELECT, with the result of rename for the name of each table in a FROM clause or in cluster().
 func RenameSources(query string, rename func(TableName) TableName) (string, error) {
 	parsed, err := Parse(query)
 	selection, isSelect := parsed.(*Select)
@@ -165,6 +169,11 @@ func RenameSources(query string, rename func(TableName) TableName) (string, erro
 	visitSelects(selection, func(nested *Select) {
 		for _, source := range nested.listSources() {
 			source.Table = rename(source.Table)
+			if call := source.Function; call != nil && strings.HasPrefix(strings.ToLower(call.Name), "cluster") {
+				if _, name, err := ParseClusterArguments(call); err == nil && rename(name) != name {
+					call.Arguments = []Expression{call.Arguments[0], &Literal{Value: rename(name).Database}, &Literal{Value: rename(name).Name}}
+				}
+			}
 		}
 	})
 	return FormatSelect(selection), nil

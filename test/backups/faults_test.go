@@ -23,7 +23,17 @@ type gate struct {
 
 // gatedServer is a proxy of an S3 server.
 type gatedServer struct {
-	gate atomic.Pointer[gate]
+	gate        atomic.Pointer[gate]
+	interceptor atomic.Pointer[interceptor]
+}
+
+// interceptor answers a request, or passes it to proxy.
+type interceptor func(w http.ResponseWriter, request *http.Request, proxy http.Handler)
+
+// interceptRequests lasts until the next call, or the end of t.
+func (s *gatedServer) interceptRequests(t *testing.T, intercept interceptor) {
+	s.interceptor.Store(&intercept)
+	t.Cleanup(func() { s.interceptor.Store(nil) })
 }
 
 // startGatedServer makes destination name the proxy.
@@ -42,6 +52,10 @@ func startGatedServer(t *testing.T, destination *config.BackupDestination) *gate
 			case <-g.opened:
 			case <-t.Context().Done():
 			}
+		}
+		if intercept := s.interceptor.Load(); intercept != nil {
+			(*intercept)(w, request, proxy)
+			return
 		}
 		proxy.ServeHTTP(w, request)
 	}))

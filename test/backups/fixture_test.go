@@ -33,19 +33,29 @@ func startFixture(t *testing.T, shardCount int, directory string, others ...conf
 	if directory == "" {
 		directory = t.TempDir()
 	}
-	cluster := clustertest.Start(t, localcluster.Options{Shards: shardCount, Configure: func(c *config.Config) {
+	return startFixtureWithOptions(t, localcluster.Options{Shards: shardCount, Configure: func(c *config.Config) {
 		c.BackupDestinations = append([]config.BackupDestination{{Name: "local", Directory: directory}}, others...)
 	}})
-	return &fixture{Cluster: cluster, t: t, node: cluster.Nodes[0], directory: directory}
+}
+
+func startFixtureWithOptions(t *testing.T, options localcluster.Options) *fixture {
+	cluster := clustertest.Start(t, options)
+	return &fixture{Cluster: cluster, t: t, node: cluster.Nodes[0], directory: cluster.Config.BackupDestinations[0].Directory}
+}
+
+// forTest returns a copy of f that reports to t.
+func (f *fixture) forTest(t *testing.T) *fixture {
+	nested := *f
+	nested.t = t
+	return &nested
 }
 
 // runSubtest runs test on the same cluster, in a database of its own.
 func (f *fixture) runSubtest(database string, test func(*fixture)) {
 	f.t.Run(database, func(t *testing.T) {
-		nested := *f
-		nested.t = t
+		nested := f.forTest(t)
 		nested.runStatements("CREATE DATABASE " + database)
-		test(&nested)
+		test(nested)
 	})
 }
 

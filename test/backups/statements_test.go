@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -27,6 +28,10 @@ func TestStatementsOnThreeShards(t *testing.T) {
 	f.runSubtest("views", testDatabaseWithViews)
 	f.runSubtest("changed", testChangedTableIsRestored)
 	f.runSubtest("erasure", testDeletesOfViews)
+	f.runSubtest("live", testDeletesAfterBackupOfLiveViews)
+	f.runSubtest("counted", testViewsDoNotCountRemovedInsertsAgain)
+	f.runSubtest("reports", testViewsReadRestoredDatabase)
+	f.runSubtest("fallback", testFallbackTokenAfterRestore)
 	f.runSubtest("columns", testChangedColumnsAndPartitions)
 	f.runSubtest("partitions", testPartitions)
 	f.runSubtest("damage", testDamagedObjects)
@@ -107,6 +112,16 @@ func testIncrementalBackups(f *fixture) {
 	f.node.WaitForResult(f.t, "SELECT status, num_entries FROM system.backups WHERE id = 'chain'", "BACKUP_CREATED\t1")
 	f.runStatements("RESTORE TABLE incremental.t AS incremental.t3 FROM Disk('local', 'chain/3')")
 	f.requireDigest("incremental.t3", digests[2])
+	// It also replaces one that is damaged, and has its size.
+	path := f.listFiles("chain/1", "*.part")[0]
+	content, err := os.ReadFile(path)
+	require.NoError(f.t, err)
+	content[len(content)/4] ^= 1
+	require.NoError(f.t, os.WriteFile(path, content, 0o600))
+	f.runStatements("BACKUP TABLE incremental.t TO Disk('local', 'chain/4') SETTINGS base_backup = Disk('local', 'chain/3'), id = 'chain'",
+		"RESTORE TABLE incremental.t AS incremental.t4 FROM Disk('local', 'chain/4')")
+	f.requireResult("SELECT num_entries FROM system.backups WHERE id = 'chain'", "1")
+	f.requireDigest("incremental.t4", digests[2])
 }
 
 func testDeletedRowsNeverReturn(f *fixture) {
@@ -172,8 +187,13 @@ func testDeletesThatCannotBeApplied(f *fixture, otherDirectory string) {
 	require.NoError(f.t, os.CopyFS(filepath.Join(f.directory, "copied"), os.DirFS(filepath.Join(otherDirectory, "b"))))
 	f.requireError("RESTORE TABLE records.t AS records.copy FROM File('copied')", errcode.CannotRestoreTable, "without the directory .deletes")
 
-	records, err := filepath.Glob(filepath.Join(otherDirectory, ".deletes/*/*-*.*"))
-	require.NoError(f.t, err)
+	listRecords := func() []string {
+		paths, err := filepath.Glob(filepath.Join(otherDirectory, ".deletes/*/*-*.*"))
+		require.NoError(f.t, err)
+		slices.SortFunc(paths, func(a, b string) int { return strings.Compare(filepath.Ext(a), filepath.Ext(b)) }) // The versions have one digit.
+		return paths
+	}
+	records := listRecords()
 	requireRefusalWithout := func(path string) {
 		f.t.Helper()
 		content, err := os.ReadFile(path)
@@ -189,8 +209,8 @@ func testDeletesThatCannotBeApplied(f *fixture, otherDirectory string) {
 	f.runStatements("ALTER TABLE records.t ADD COLUMN added UInt8", "DELETE FROM records.t WHERE added = 0 AND id = 3 SETTINGS mutations_sync = 2")
 	f.requireError(restore, errcode.CannotRestoreTable, `column "added"`, "allow_deleted_rows")
 	f.runStatements("ALTER TABLE records.t FORGET BACKUP DESTINATION 'other'", "DELETE FROM records.t WHERE id = 4", "DROP TABLE records.t")
-	all, err := filepath.Glob(filepath.Join(otherDirectory, ".deletes/*/*-*.*"))
-	if require.NoError(f.t, err); len(all) != 3 {
+	all := listRecords()
+	if len(all) != 3 {
 		f.t.Fatalf("the destination has the records %q, expected 3", all)
 	}
 	require.NoError(f.t, os.Remove(all[2]))
@@ -239,27 +259,6 @@ func testDeletesOfViews(f *fixture) {
 	deleteFromView(1) // The restore has given the inner table another name.
 	f.runStatements("RESTORE DATABASE erasure AS erasure2 FROM File('idle')")
 	f.requireResult("SELECT arraySort(groupUniqArray(day)), sum(events) FROM erasure2.v", "[0,2]\t20")
-
-	// A backup has inserts after its archive only if one arrives in between.
-	for attempt := 0; ; attempt++ {
-		path := fmt.Sprint("busy", attempt)
-		f.runStatements(fmt.Sprintf("BACKUP DATABASE erasure TO File('%s') SETTINGS id = '%[1]s' ASYNC", path))
-		for batch := 1000 * attempt; f.runQuery("SELECT status FROM system.backups WHERE id = '"+path+"'") == "CREATING_BACKUP"; batch++ {
-			f.insertBatches("erasure.t", batch, batch+1)
-		}
-		root, err := os.ReadFile(f.listFiles(path, ".backup")[0])
-		require.NoError(f.t, err)
-		if !strings.Contains(string(root), "has_unarchived_inserts") {
-			if attempt == 50 {
-				f.t.Fatal("no backup has an insert after its archive")
-			}
-			continue
-		}
-		deleteFromView(2)
-		f.requireError("RESTORE DATABASE erasure AS erasure3 FROM File('"+path+"')", errcode.CannotRestoreTable, "took inserts during the backup")
-		f.runStatements("RESTORE TABLE erasure.t AS erasure3.t FROM File('" + path + "')")
-		return
-	}
 }
 
 func testChangedColumnsAndPartitions(f *fixture) {

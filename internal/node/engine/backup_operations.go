@@ -133,7 +133,7 @@ func (x *execution) forgetBackupDestination(ctx context.Context, statement *sql.
 	if err != nil {
 		return err
 	}
-	return x.changeCatalog(ctx, &ddl.SetBackupDestination{TableUUIDs: []string{table.UUID}, Destination: statement.Commands[0].BackupName, IsRemoval: true})
+	return x.changeCatalog(ctx, &ddl.ForgetBackupDestination{TableUUID: table.UUID, Destination: statement.Commands[0].BackupName})
 }
 
 var (

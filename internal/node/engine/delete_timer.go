@@ -67,6 +67,9 @@ func (e *Engine) attemptFinish(ctx context.Context, table *schema.Table) error {
 	cause, err := deleteFailureMethod.Call(ctx, e.config.PeerClient, first.Name, &table.UUID)
 	switch {
 	case err != nil:
+		if e.node.Shard == first.Shard { // The backups must not wait for that node.
+			err = errors.Join(err, e.backups.RecordDeletes(ctx, table.UUID))
+		}
 		return fmt.Errorf("%s: %w", describeNode(first), err)
 	case *cause != "":
 		return errors.New(*cause)

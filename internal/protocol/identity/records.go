@@ -12,6 +12,12 @@ import (
 // window, expiredWindow or manifest.CountedWindow.
 func IsObsolete(state *manifest.Manifest, writes []manifest.BlockWrite) bool {
 	for _, write := range writes {
+		if write.IsCounted { // A staging table has no views yet.
+			if manifest.CountedWindow.Includes(write.Clock, state.InsertClock) {
+				return false
+			}
+			continue
+		}
 		if window := write.GetWindow(); window != (manifest.Window{}) && window.Includes(write.Clock, state.InsertClock) || state.ListExpiredPartitions(write, state.InsertClock) != nil {
 			return false
 		}

@@ -74,7 +74,7 @@ func findCountedRows(state *manifest.Manifest, block manifest.Block, attempts []
 
 // mayRepeatDeletedRows reports whether block has no token, and can be a new insert of rows that a DELETE has removed from live.
 func mayRepeatDeletedRows(state *manifest.Manifest, block manifest.Block, live []manifest.BlockWrite) bool {
-	return state.DeletedAt != 0 && block.Window != manifest.Window{} && slices.ContainsFunc(live, func(write manifest.BlockWrite) bool {
+	return state.DeletedAt != 0 && block.Window != manifest.Window{} && !block.IsTokenLookup && slices.ContainsFunc(live, func(write manifest.BlockWrite) bool {
 		isOlder := write.GetRange("").Min < state.DeletedAt || write.IsReplayed || write.IsReloaded
 		return isOlder && !block.Keys.HasOriginOf(write.Keys)
 	})

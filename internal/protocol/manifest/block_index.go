@@ -25,7 +25,7 @@ func (m *Manifest) ListLiveWrites(indexed []BlockWrite) (live []BlockWrite) {
 	for _, write := range indexed {
 		write.Partitions = slices.DeleteFunc(slices.Clone(write.Partitions), func(id string) bool { return m.isRemoved(write.GetRange(id)) })
 		// A history from part files can lack the rows of an older entry, so only the records from its files count.
-		if m.Contains(write.Position) && !write.isOlderThan(m.RebuiltIn) && len(write.Partitions) > 0 {
+		if m.Contains(write.Position) && !write.isOlderThan(m.RebuiltIn) && len(write.Partitions) > 0 && !write.IsCounted {
 			live = append(live, write)
 		}
 	}

@@ -84,6 +84,8 @@ type Block struct {
 	SourceIndex uint64 `cbor:"61,keyasint,omitempty"`
 	// TokenID, if not zero, limits a lookup to the inserts of which an attempt had that insert_fallback_token.
 	TokenID schema.BlockID `cbor:"30,keyasint,omitzero"`
+	// IsTokenLookup says that the block finds only attempts with its own insert_fallback_token, so it is no new, equal insert.
+	IsTokenLookup bool `cbor:"110,keyasint,omitempty"`
 	// IsFromFile marks a batch of a stream that a salvage or a backup offers. SourcePosition is that of such a file, or zero.
 	IsFromFile     bool     `cbor:"70,keyasint,omitempty"`
 	SourcePosition Position `cbor:"71,keyasint,omitzero"`
@@ -144,6 +146,8 @@ type BlockWrite struct {
 	// IndexedIn is the epoch in which the record was read from a part file. It is 0 for the record of an entry, and
 	// for one that was stored before this field existed.
 	IndexedIn Epoch `cbor:"16,keyasint,omitempty"`
+	// IsCounted marks the record of a CountedInsert, whose entry has written no rows.
+	IsCounted bool `cbor:"110,keyasint,omitempty"`
 	BlockOrigin
 }
 
@@ -187,7 +191,7 @@ func AppendBlockWrite(writes []BlockWrite, write BlockWrite) []BlockWrite {
 // GetBlockWrites returns the records that the entry adds to the block ID index.
 func (e *Entry) GetBlockWrites(clock InsertClock) []BlockWrite {
 	if e.Insert == nil {
-		return nil
+		return e.getCountedWrites(clock)
 	}
 	writes := make([]BlockWrite, 0, len(e.Insert.Blocks))
 	for _, block := range e.Insert.Blocks {

@@ -24,6 +24,8 @@ type Entry struct {
 	Void       []Void      `cbor:"9,keyasint,omitempty"` // Parts that an operator declared lost.
 	Change     *Change     `cbor:"10,keyasint,omitempty"`
 	Dequeue    *Dequeue    `cbor:"80,keyasint,omitempty"`
+	// Counted adds only records to the block ID index.
+	Counted []CountedInsert `cbor:"110,keyasint,omitempty"`
 
 	// Expire states that no ticket of this epoch with a lower sequence will be logged after this entry.
 	Expire uint64 `cbor:"11,keyasint,omitempty"`

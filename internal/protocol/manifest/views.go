@@ -1,5 +1,7 @@
 package manifest
 
+import "slices"
+
 // The materialized views of a table keep the rows that it drops or expires, and it removes no insert before they have stored its rows.
 // So in the source of a view, the record of a removed insert proves that the views have counted it. See schema.Rollup.
 
@@ -54,6 +56,9 @@ func (m *Manifest) recordViewDoubt() {
 // ListCountedPartitions returns the partitions from which a drop or the TTL has removed rows of write that the views keep, and those
 // from which a void can have removed rows, so that nothing tells whether they do.
 func (m *Manifest) ListCountedPartitions(write BlockWrite) (counted, voided []string) {
+	if write.IsCounted && m.Views.StartIndex != 0 {
+		return slices.Clone(write.Partitions), nil
+	}
 	if m.Views.StartIndex == 0 || write.Position.Index < m.Views.StartIndex || !m.Contains(write.Position) || write.isOlderThan(m.RebuiltIn) {
 		return nil, nil
 	}

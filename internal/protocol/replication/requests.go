@@ -35,6 +35,8 @@ type Request struct {
 	// Refusal logs a manifest.RefusalPeriod.
 	Refusal *Refusal `cbor:"35,keyasint,omitempty"`
 	Dequeue *Dequeue `cbor:"80,keyasint,omitempty"`
+	// Counted logs the inserts of a backup that have no rows in it.
+	Counted []manifest.CountedInsert `cbor:"110,keyasint,omitempty"`
 }
 
 // Commit logs parts that two replicas have staged. See reservation.Tickets.Commit.
@@ -129,7 +131,7 @@ func (g *Group) Submit(id uint64, request *Request) {
 		l.tickets.Renew(*request.Renew, g.clock.Elapsed)
 	}
 	isWrite := request.Read == nil && request.Release == nil && (request.Reserve != nil || request.Commit != nil ||
-		request.Optimize != nil || request.Drop != nil || request.Void != nil || request.Verify || request.Refusal != nil || request.Dequeue != nil)
+		request.Optimize != nil || request.Drop != nil || request.Void != nil || request.Verify || request.Refusal != nil || request.Dequeue != nil || request.Counted != nil)
 	refusal, isRefused := g.getRefusal(isWrite)
 	if !isRefused && (request.Reserve != nil || request.Commit != nil) {
 		refusal, isRefused = g.getInsertRefusal()
@@ -154,6 +156,8 @@ func (g *Group) Submit(id uint64, request *Request) {
 		g.proposeDrop(id, request.Drop)
 	case request.Dequeue != nil:
 		g.proposeDequeue(id, request.Dequeue)
+	case request.Counted != nil:
+		g.propose(&manifest.Entry{Counted: request.Counted}, waiter{id: id})
 	case request.Verify:
 		g.startVerification(id)
 	case request.Refusal != nil:

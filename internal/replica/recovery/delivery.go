@@ -239,6 +239,9 @@ func (r *deliveryRun) askFormerHomes(ctx context.Context, batch replay.Batch, in
 				return growth.MayWriteInFormerHome(selection), nil
 			})
 		}
+		if errors.Is(err, shard.ErrOtherSeed) {
+			err = r.compareHashes(ctx, replay.Home.ConvertBlock(batch.Blocks[index]), formerHome)
+		}
 		if refused != nil || isConflict(err) {
 			rejected = append(rejected, index)
 		} else if err != nil && !errors.Is(err, shard.ErrDetached) {
@@ -246,6 +249,18 @@ func (r *deliveryRun) askFormerHomes(ctx context.Context, batch replay.Batch, in
 		}
 	}
 	return absent, rejected, nil
+}
+
+// compareHashes returns nil if a shard has all rows of block, and shard.ErrOtherSeed if it lacks some. The node that has queued the insert
+// could not ask for the seed of its record, as after a RESTORE in another cluster, and the input is gone. So only the hashes can be compared.
+func (r *deliveryRun) compareHashes(ctx context.Context, block manifest.Block, shardNumber int) error {
+	block.Keys.ValueDigest, block.Keys.InputDigest, block.Keys.DigestSeed = schema.Digest{}, schema.Digest{}, 0
+	return r.group.Shards.Insert(ctx, shard.InsertRequest{
+		Table: r.table, Shard: shardNumber, Blocks: []manifest.Block{block}, IsVersionExact: true, IsDelivery: true,
+		Build: func(context.Context, []shard.Selection) ([]shard.Part, func(), error) {
+			return nil, nil, shard.ErrOtherSeed
+		},
+	})[0].Err
 }
 
 func isConflict(err error) bool {
@@ -291,6 +306,9 @@ func (r *deliveryRun) writeBlocks(ctx context.Context, batch replay.Batch, index
 		return parts, release, err
 	}
 	for offset, outcome := range r.group.Shards.Insert(ctx, request) {
+		if errors.Is(outcome.Err, shard.ErrOtherSeed) && target == replay.Home {
+			outcome.Err = r.compareHashes(ctx, request.Blocks[offset], shardNumber)
+		}
 		switch {
 		case isConflict(outcome.Err), isOmitted[offset] && (outcome.Err == nil || errors.Is(outcome.Err, shard.ErrDetached)):
 			refused = append(refused, indexes[offset])

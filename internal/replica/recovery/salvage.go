@@ -130,6 +130,9 @@ func (p *salvagePass) salvagePendingFiles(ctx context.Context) error {
 	if slices.Sort(names); err != nil {
 		return err
 	}
+	if p.isStagingTable() {
+		return p.discardFiles(names)
+	}
 	var files []*replay.File
 	for _, name := range names {
 		file, err := p.openFile(ctx, p.FS.PathJoin(p.SalvageDirectory, name))
@@ -192,6 +195,20 @@ func (p *salvagePass) salvagePendingFiles(ctx context.Context) error {
 		err = errors.Join(err, p.keepFile(file, reason))
 	}
 	p.Logger.Info("salvage is complete", "files", len(names))
+	return errors.Join(err, durable.SyncDirectory(p.FS, p.SalvageDirectory))
+}
+
+// isStagingTable reports whether a RESTORE is filling the table. Its index has one block ID for each part and none of their inserts, so a
+// replay would double them. The RESTORE has loaded again what the history lacks, or fails.
+func (p *salvagePass) isStagingTable() bool {
+	return p.table.Restored != nil && !slices.ContainsFunc(p.history.Table.Operations, func(o manifest.PartitionOperation) bool { return o.Kind == manifest.IndexParts })
+}
+
+func (p *salvagePass) discardFiles(names []string) (err error) {
+	for _, name := range names {
+		err = errors.Join(err, p.FS.Remove(p.FS.PathJoin(p.SalvageDirectory, name)))
+	}
+	p.Logger.Info("salvage has removed the files of an unfinished RESTORE, whose backup has their rows", "files", len(names))
 	return errors.Join(err, durable.SyncDirectory(p.FS, p.SalvageDirectory))
 }
 

@@ -191,3 +191,9 @@ func (c *Client) Restore(ctx context.Context, group manifest.GroupID, options Re
 		}
 	}
 }
+
+// LogCountedInserts adds the records of inserts to the block ID index of group. It needs cluster format version 5.
+func (c *Client) LogCountedInserts(ctx context.Context, group manifest.GroupID, inserts []manifest.CountedInsert) error {
+	_, err := c.call(ctx, group, replication.Request{Counted: inserts}, writeRetryWindow)
+	return err
+}

@@ -33,20 +33,34 @@ type creation struct {
 	*statementRun
 	selected *selection
 	root     root
-	base     *root // Nil without base_backup.
-	// markerKeys has the markers that may have been written.
-	markerKeys []string
+	// copies has the finished tables. Each element has those that views link, which are from one catalog.
+	copies [][]*tableBackup
+	base   *root // Nil without base_backup.
+	// markerKey is the last marker that has been written. A failure leaves the markers, because they can prove the destination.
+	markerKey string
 }
 
-func (r *statementRun) createBackup(ctx context.Context) (err error) {
+// preparedTable is what the destination had of the deletes of a table before the backup read a row.
+type preparedTable struct {
+	recorded []rules.DeleteID
+	endID    string
+}
+
+func (r *statementRun) createBackup(ctx context.Context) error {
 	if err := r.Host.GetFormatVersion().Require(clusterformat.Version4, "BACKUP"); err != nil {
 		return err
 	}
-	c, state := &creation{statementRun: r, root: root{ID: rand.Text(), Time: time.Now().UTC()}}, r.Catalog.GetState()
-	c.selected, err = candidates{databases: state.ListDatabases(), tables: state.ListTables(), newMissingError: func(code errcode.Code, description string) error {
-		return errcode.New(code, "the %s does not exist, or cannot be backed up", description)
-	}}.selectObjects(r.Elements, r.Database)
-	if err != nil {
+	c := &creation{statementRun: r, root: root{ID: rand.Text(), Time: time.Now().UTC()}}
+	if r.hasClusterIDs() {
+		c.root.ClusterFormatVersion = r.Host.GetFormatVersion()
+	}
+	if err := c.selectTables(); err != nil {
+		return err
+	}
+	if err := r.location.store.CheckWritable(); err != nil {
+		return err
+	}
+	if _, err := c.proveOwnDestination(ctx, &ddl.Table{}); err != nil {
 		return err
 	}
 	if _, err := readRoot(ctx, r.location); !errcode.Is(err, errcode.BackupNotFound) {
@@ -60,6 +74,14 @@ func (r *statementRun) createBackup(ctx context.Context) (err error) {
 		return err
 	}
 	return c.writeRoot(ctx)
+}
+
+func (c *creation) proveOwnDestination(ctx context.Context, table *ddl.Table) ([]string, error) {
+	ids, err := c.proveDestination(ctx, c.location.store, table, objectTimeout)
+	if errcode.Is(err, errcode.BadArguments) {
+		err = fmt.Errorf("%w; if its backups are gone for good, run ALTER TABLE ... FORGET BACKUP DESTINATION '%s' for each table that had some", err, c.location.store.Name)
+	}
+	return ids, err
 }
 
 func (c *creation) newExistsError() error {
@@ -84,13 +106,53 @@ func (c *creation) readBase(ctx context.Context) error {
 	return nil
 }
 
-func (c *creation) copyTables(ctx context.Context) error {
-	c.root.Databases = c.selected.databases
+// selectTables evaluates the elements of the statement in the present catalog, and forgets the copies that do not match it.
+func (c *creation) selectTables() (err error) {
+	state := c.Catalog.GetState()
+	c.selected, err = candidates{databases: state.ListDatabases(), tables: state.ListTables(), newMissingError: func(code errcode.Code, description string) error {
+		return errcode.New(code, "the %s does not exist, or cannot be backed up", description)
+	}}.selectObjects(c.Elements, c.Database)
+	if err != nil {
+		return err
+	}
+	c.copies = slices.DeleteFunc(c.copies, func(copies []*tableBackup) bool {
+		if c.selected.findTable(copies[0].Record.Definition.UUID) == nil {
+			return true
+		}
+		linked, _ := c.listLinkedTables(state, copies[0].Record.Definition.UUID) // The selection is from state.
+		return !slices.EqualFunc(linked, copies, func(table *ddl.Table, copied *tableBackup) bool {
+			return table.Definition.UUID == copied.Record.Definition.UUID && ddl.GetName(table.Definition) == ddl.GetName(copied.Record.Definition)
+		})
+	})
+	c.root.Databases, c.root.Tables = c.selected.databases, slices.Concat(c.copies...)
+	return nil
+}
+
+// copyStoredTables reports whether it has failed because a table was dropped, replaced or renamed since the selection.
+func (c *creation) copyStoredTables(ctx context.Context) (isSelectionOutdated bool, _ error) {
 	for _, table := range c.selected.tables {
 		if definition := table.record.Definition; table.record.IsStored() && c.root.findTable(definition.UUID) == nil {
 			if err := c.copyLinkedTables(ctx, definition.UUID); err != nil {
-				return fmt.Errorf("table %s: %w", ddl.GetName(definition), err)
+				isConfirmed := c.Catalog.Confirm(ctx) == nil
+				_, selectionError := c.listLinkedTables(c.Catalog.GetState(), definition.UUID)
+				return isConfirmed && selectionError != nil, fmt.Errorf("table %s: %w", ddl.GetName(definition), err)
 			}
+		}
+	}
+	return false, nil
+}
+
+func (c *creation) copyTables(ctx context.Context) error {
+	for attempt := 1; ; attempt++ {
+		isSelectionOutdated, err := c.copyStoredTables(ctx)
+		if err == nil {
+			break
+		}
+		if isSelectionOutdated && attempt < maximumAttempts {
+			err = c.selectTables()
+		}
+		if err != nil {
+			return err
 		}
 	}
 	for _, table := range c.selected.tables {
@@ -141,10 +203,10 @@ func (c *creation) copyLinkedTables(ctx context.Context, tableUUID string) error
 	if err != nil {
 		return err
 	}
-	recorded := map[string][]rules.DeleteID{}
+	prepared := map[string]preparedTable{}
 	for _, table := range tables {
 		if table.IsStored() {
-			if recorded[table.Definition.UUID], err = c.prepareTable(ctx, table); err != nil {
+			if prepared[table.Definition.UUID], err = c.prepareTable(ctx, table); err != nil {
 				return err
 			}
 		}
@@ -155,7 +217,7 @@ func (c *creation) copyLinkedTables(ctx context.Context, tableUUID string) error
 			tables, err = c.listLinkedTables(c.Catalog.GetState(), tableUUID)
 		}
 		if err == nil {
-			err = c.copyVersions(ctx, tables, recorded)
+			err = c.copyVersions(ctx, tables, prepared)
 		}
 		if !errcode.Is(err, errcode.MetadataMismatch) {
 			return err
@@ -166,34 +228,48 @@ func (c *creation) copyLinkedTables(ctx context.Context, tableUUID string) error
 	}
 }
 
-// prepareTable makes every later DELETE of table reach the destination, and returns the deletes that are recorded there. Afterwards the
-// attached parts of table have each insert that was acknowledged before the call.
-func (c *creation) prepareTable(ctx context.Context, table *ddl.Table) ([]rules.DeleteID, error) {
+// registerTable makes every later DELETE in the lineage of table reach the destination. Any table of the lineage can take its name.
+func (c *creation) registerTable(ctx context.Context, table *ddl.Table) (endID string, _ error) {
 	definition, store := table.Definition, c.location.store
-	markerKey := getMarkerKey(definition, c.root.ID)
-	if !slices.Contains(c.markerKeys, markerKey) {
-		c.markerKeys = append(c.markerKeys, markerKey)
-		if err := writeObject(ctx, store, markerKey, c.location.path); err != nil && !errors.Is(err, objectstore.ErrExists) {
-			return nil, err
-		}
+	ids, err := c.proveOwnDestination(ctx, table)
+	if err != nil {
+		return "", err
 	}
-	if !slices.Contains(table.BackupDestinations, store.Name) {
-		if err := c.changeCatalog(ctx, &ddl.SetBackupDestination{TableUUIDs: []string{definition.UUID}, Destination: store.Name}); err != nil {
-			return nil, hideUnknownOutcome(err)
-		}
+	statement := &ddl.SetBackupDestination{Destination: store.Name}
+	if statement.DestinationID, err = c.ensureDestinationID(ctx, store, ids); err != nil {
+		return "", err
+	}
+	c.markerKey = getMarkerKey(definition, c.root.ID)
+	if err = writeObject(ctx, store, c.markerKey, c.location.path); err == nil && c.root.ClusterFormatVersion != 0 {
+		endID, err = updateEnd(ctx, store, definition, nil)
+	}
+	if statement.LineageUUID = definition.GetLineageUUID(); err == nil && c.Catalog.GetState().NeedsBackupDestination(statement) {
+		err = hideUnknownOutcome(c.changeCatalog(ctx, statement))
+	}
+	return endID, err
+}
+
+// prepareTable registers table. Afterwards its attached parts have each insert that was acknowledged before the call.
+func (c *creation) prepareTable(ctx context.Context, table *ddl.Table) (prepared preparedTable, err error) {
+	definition := table.Definition
+	if prepared.endID, err = c.registerTable(ctx, table); err != nil {
+		return prepared, err
 	}
 	waitContext, cancel := context.WithTimeout(ctx, c.IdleTimeout)
 	defer cancel()
 	if err := c.Host.DrainQueues(waitContext, definition, replica.DrainOptions{}); err != nil {
-		return nil, err
+		return prepared, err
 	}
 	if definition.IsRollupTarget() {
 		if err := c.ArchiveRollups(waitContext, definition); err != nil {
-			return nil, err
+			return prepared, err
 		}
 	}
-	recorded, _, err := listDeletes(ctx, store, definition, c.root.ID)
-	return recorded, err
+	listing, err := listDeletes(ctx, c.location.store, definition)
+	for _, d := range listing.deletes {
+		prepared.recorded = append(prepared.recorded, d.DeleteID)
+	}
+	return prepared, err
 }
 
 // hideUnknownOutcome takes the error of a step whose effect is harmless, so the statement can be repeated.
@@ -205,7 +281,7 @@ func hideUnknownOutcome(err error) error {
 }
 
 // copyVersions adds tables, which are from one catalog, to the root. It fails with MetadataMismatch if a shard has logged a later version.
-func (c *creation) copyVersions(ctx context.Context, tables []*ddl.Table, recorded map[string][]rules.DeleteID) error {
+func (c *creation) copyVersions(ctx context.Context, tables []*ddl.Table, prepared map[string]preparedTable) error {
 	for _, table := range tables {
 		// A target can have a part of a pending archive, which only the views of this cluster know to ignore.
 		if definition := table.Definition; definition.IsRollupTarget() && definition.GetPendingVersion() != 0 {
@@ -220,7 +296,7 @@ func (c *creation) copyVersions(ctx context.Context, tables []*ddl.Table, record
 			return nil
 		}
 		copied.Placements = stream.ListPlacementOperations(definition.Streams)
-		copied.Horizon = rules.NewHorizon(definition.UUID, c.getRecordedName(definition), definition.Version, recorded[definition.UUID])
+		copied.Horizon, copied.EndID = c.createHorizon(tables[index], prepared[definition.UUID].recorded), prepared[definition.UUID].endID
 		var requests []transferRequest
 		requests, reports[index], err = c.runOnShards(ctx, definition, uploadMethod, func(shard int) transferRequest {
 			return c.createUploadRequest(definition, shard, copied.PartitionIDs)
@@ -242,15 +318,35 @@ func (c *creation) copyVersions(ctx context.Context, tables []*ddl.Table, record
 			copied.Record.KafkaTopics = topics
 		}
 	}
-	c.root.Tables = append(c.root.Tables, copies...)
+	c.root.Tables, c.copies = append(c.root.Tables, copies...), append(c.copies, copies)
 	c.Progress.addFiles(slices.Concat(reports...))
 	return nil
+}
+
+// createHorizon precedes the first read of table. The catalog can have later deletes of table itself.
+func (c *creation) createHorizon(table *ddl.Table, recorded []rules.DeleteID) rules.Horizon {
+	definition, clusterID, earlier := table.Definition, "", slices.Clone(recorded)
+	if c.root.ClusterFormatVersion != 0 {
+		clusterID = c.getClusterID()
+	}
+	present, dropped := c.Catalog.GetState().ListLineage(definition.GetLineageUUID())
+	for _, member := range slices.Concat(present, dropped) {
+		if member.Definition.UUID == definition.UUID {
+			member = table
+		}
+		_, described := c.describeDeletes(member)
+		for _, d := range described {
+			earlier = append(earlier, d.DeleteID)
+		}
+	}
+	return rules.NewHorizon(clusterID, definition.UUID, c.getRecordedName(definition), definition.Version, earlier)
 }
 
 // createUploadRequest gives each attempt a directory of its own, because an abandoned one can still write.
 func (c *creation) createUploadRequest(table *schema.Table, shard int, partitionIDs []string) transferRequest {
 	request := transferRequest{
 		Directory: fmt.Sprintf("%s/%s/%d-%.8s", c.root.ID, table.UUID, shard, rand.Text()), MarkerKey: getMarkerKey(table, c.root.ID), PartitionIDs: partitionIDs,
+		HasViews: table.IsRollupSource() && c.root.ClusterFormatVersion != 0,
 	}
 	if c.base != nil {
 		if earlier := c.base.findTable(table.UUID); earlier != nil && shard <= len(earlier.ShardDirectories) {
@@ -261,6 +357,11 @@ func (c *creation) createUploadRequest(table *schema.Table, shard int, partition
 }
 
 func (c *creation) writeRoot(ctx context.Context) error {
+	if c.markerKey != "" { // A volume can have been unmounted meanwhile.
+		if _, err := readObject[string](ctx, c.location.store, c.markerKey); err != nil {
+			return fmt.Errorf("the destination has changed during the backup: %w", err)
+		}
+	}
 	// The root is read back, because the reply to its write can be lost, and because another statement can have won.
 	writeError := writeObject(ctx, c.location.store, c.location.getKey(rootName), c.root)
 	stored, err := readRoot(ctx, c.location)
@@ -277,19 +378,18 @@ func (c *creation) writeRoot(ctx context.Context) error {
 			isKept[c.location.getKey(directory)] = true
 		}
 	}
-	c.markerKeys = nil
 	c.removeObjects(ctx, isKept)
 	return nil
 }
 
-// removeObjects deletes c.markerKeys, and the objects of the backup other than those in the directories of isKept.
+// removeObjects deletes the objects of the backup other than those in the directories of isKept.
 func (c *creation) removeObjects(ctx context.Context, isKept map[string]bool) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
 	store, prefix := c.location.store, c.location.getKey(c.root.ID+"/")
 	keys, err := store.List(ctx, prefix)
-	keys = append(slices.DeleteFunc(keys, func(key string) bool { return isKept[path.Dir(key)] }), c.markerKeys...)
-	if err == nil && !store.IsReadOnly {
+	keys = slices.DeleteFunc(keys, func(key string) bool { return isKept[path.Dir(key)] })
+	if err == nil {
 		err = runForEach(ctx, 4*concurrentFileCount, len(keys), func(ctx context.Context, index int) error {
 			if err := store.Remove(ctx, keys[index]); !errors.Is(err, objectstore.ErrNotFound) {
 				return err

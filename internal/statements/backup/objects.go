@@ -10,6 +10,7 @@ import (
 	"io"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	rules "lodestone.example/lodestone.git/internal/protocol/backup"
@@ -31,11 +32,13 @@ const (
 
 // root describes a backup.
 type root struct {
-	ID        string          `json:"id"` // Random. It begins the names of the other objects.
-	Time      time.Time       `json:"time"`
-	BasePath  string          `json:"base_path,omitempty"`
-	Databases []*ddl.Database `json:"databases,omitempty"`
-	Tables    []*tableBackup  `json:"tables,omitempty"`
+	ID       string    `json:"id"` // Random. It begins the names of the other objects.
+	Time     time.Time `json:"time"`
+	BasePath string    `json:"base_path,omitempty"`
+	// ClusterFormatVersion is that of the cluster of the backup, from version 5. A restore needs at least that one.
+	ClusterFormatVersion clusterformat.Version `json:"cluster_format_version,omitempty"`
+	Databases            []*ddl.Database       `json:"databases,omitempty"`
+	Tables               []*tableBackup        `json:"tables,omitempty"`
 }
 
 // tableBackup has only a Record unless the table is a stored one.
@@ -44,6 +47,8 @@ type tableBackup struct {
 	PartitionIDs []string           `json:"partition_ids,omitempty"` // Nil means all.
 	Placements   []stream.Operation `json:"placements,omitempty"`
 	Horizon      rules.Horizon      `json:"horizon,omitzero"`
+	// EndID is the deletesEnd.ID of the lineage. It needs cluster format version 5.
+	EndID string `json:"end_id,omitempty"`
 	// HasUnarchivedInserts says that a view of the table can derive rows from its parts, which the parts of the target lack.
 	HasUnarchivedInserts bool `json:"has_unarchived_inserts,omitempty"`
 	// ShardDirectories has, for each shard, the directory of its shardList and its new files, within the backup.
@@ -64,6 +69,8 @@ type shardList struct {
 	Directory string               `json:"directory"` // That of tableBackup.ShardDirectories.
 	Parts     []storedPart         `json:"parts,omitempty"`
 	Offsets   []schema.StreamRange `json:"offsets,omitempty"`
+	// CountedObjectCount is the result of storeCountedInserts. It needs cluster format version 5.
+	CountedObjectCount int `json:"counted_object_count,omitempty"`
 }
 
 // storedPart is one part file.
@@ -74,6 +81,8 @@ type storedPart struct {
 	Name       string `json:"name"`
 	SizeBytes  uint64 `json:"size_bytes"`
 	Checksum   uint64 `json:"checksum"`
+	// IsArchived says that no view derives rows from the part. Only the source of a view has it, from cluster format version 5.
+	IsArchived bool `json:"is_archived,omitempty"`
 }
 
 // partIdentity is equal for the files of one shard that have the same rows and insert records, whichever replica has merged them.
@@ -106,25 +115,45 @@ type envelope struct {
 
 func computeChecksum(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
 
-// writeObject never replaces an object.
+// writeObject never replaces an object. It fails with objectstore.ErrExists if that has another content.
 func writeObject(ctx context.Context, store *objectstore.Store, key string, value any) error {
+	return storeObject(ctx, store, key, value, true)
+}
+
+// storeObject reads an existing object back, because the write can be the repeat of one whose response was lost.
+func storeObject(ctx context.Context, store *objectstore.Store, key string, value any, isExclusive bool) error {
 	content, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := limitRequest(ctx, store)
+	var encoded, stored bytes.Buffer
+	if err := json.NewEncoder(&encoded).Encode(envelope{FormatVersion: formatVersion, SHA256: computeChecksum(content), Content: content}); err != nil {
+		return err
+	}
+	ctx, cancel := limitRequest(ctx, store, objectTimeout)
 	defer cancel()
-	return store.Write(ctx, key, true, func(output io.Writer) error {
-		return json.NewEncoder(output).Encode(envelope{FormatVersion: formatVersion, SHA256: computeChecksum(content), Content: content})
+	err = store.Write(ctx, key, isExclusive, func(output io.Writer) error {
+		_, err := output.Write(encoded.Bytes())
+		return err
 	})
+	if !errors.Is(err, objectstore.ErrExists) {
+		return err
+	}
+	if readError := store.Read(ctx, key, &stored); readError != nil {
+		return errcode.New(errcode.NetworkError, "backup destination %s has refused to write %s because it exists, and does not return it: %v", store.Name, key, readError)
+	}
+	if bytes.Equal(stored.Bytes(), encoded.Bytes()) {
+		return nil
+	}
+	return err
 }
 
-func limitRequest(ctx context.Context, store *objectstore.Store) (context.Context, context.CancelFunc) {
-	return context.WithTimeoutCause(ctx, objectTimeout, errcode.New(errcode.NetworkError, "backup destination %s has not answered within %v", store.Name, objectTimeout))
+func limitRequest(ctx context.Context, store *objectstore.Store, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, timeout, errcode.New(errcode.NetworkError, "a request to backup destination %s has not succeeded within %v", store.Name, timeout))
 }
 
 func readObject[Value any](ctx context.Context, store *objectstore.Store, key string) (*Value, error) {
-	ctx, cancel := limitRequest(ctx, store)
+	ctx, cancel := limitRequest(ctx, store, objectTimeout)
 	defer cancel()
 	var data bytes.Buffer
 	if err := store.Read(ctx, key, &data); err != nil {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	rules "lodestone.example/lodestone.git/internal/protocol/backup"
 	"lodestone.example/lodestone.git/internal/replica/shard"
@@ -31,6 +33,11 @@ type restoredTable struct {
 	stagingName  sql.TableName
 	partitionIDs []string
 	deleteKeys   []string
+	// hasViews says that a view of the statement reads the table. See transferRequest for isUnarchivedOnly.
+	hasViews, isUnarchivedOnly bool
+	// derived, if not nil, has further rows of the views that write to the table.
+	derived     *schema.Table
+	stagingUUID string // Set by fillTable.
 }
 
 func (r *statementRun) restore(ctx context.Context) error {
@@ -38,34 +45,78 @@ func (r *statementRun) restore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := r.Host.GetFormatVersion().Require(stored.ClusterFormatVersion, "this backup"); err != nil {
+		return err
+	}
 	if r.Base != nil {
 		if base, err := r.resolveLocation(*r.Base); err != nil || base != (location{r.location.store, stored.BasePath}) {
 			return errcode.New(errcode.WrongBaseBackup, "base_backup is not the base of %s; a backup finds its bases by their paths, so omit the setting", r.location)
 		}
 	}
+	defer func() { // DropAbandonedTables then finds those that were not published.
+		for _, name := range r.reservedNames {
+			r.stagingNames.Delete(name)
+		}
+	}()
 	publication, tables, err := r.planRestore(ctx, stored)
 	if err != nil {
 		return err
 	}
-	tableUUIDs := make([]string, len(tables))
-	for index, table := range tables {
-		r.stagingNames.Store(table.stagingName, nil)
-		defer r.stagingNames.Delete(table.stagingName) // DropAbandonedTables then finds it, unless it was published.
-		if tableUUIDs[index], err = r.fillTable(ctx, table); err != nil {
-			return fmt.Errorf("nothing was restored: table %s: %w", ddl.GetName(table.Record.Definition), hideUnknownOutcome(err))
+	if err := r.deriveViewRows(ctx, publication.Objects, tables); err != nil {
+		return fmt.Errorf("nothing was restored: %w", hideUnknownOutcome(err))
+	}
+	for _, table := range tables {
+		if err := r.fillTable(ctx, table); err != nil {
+			return table.describeFailure(err)
 		}
 	}
-	if err := r.changeCatalog(ctx, publication); err != nil {
-		return err
+	return r.publishTables(ctx, publication, tables)
+}
+
+func (t *restoredTable) describeFailure(err error) error {
+	return fmt.Errorf("nothing was restored: table %s: %w", ddl.GetName(t.Record.Definition), hideUnknownOutcome(err))
+}
+
+// reserveStagingName returns a name that DropAbandonedTables spares until the statement ends.
+func (r *statementRun) reserveStagingName() sql.TableName {
+	name := sql.TableName{Database: ddl.DefaultDatabase, Name: r.getStagingPrefix() + rand.Text()}
+	r.reservedNames = append(r.reservedNames, name)
+	r.stagingNames.Store(name, nil)
+	return name
+}
+
+// publishTables compares each shard of tables with the backup, which can be hours after its load, and publishes exactly the compared versions.
+func (r *statementRun) publishTables(ctx context.Context, publication *ddl.PublishRestore, tables []*restoredTable) error {
+	for attempt := 1; ; attempt++ {
+		err := runForEach(ctx, concurrentFileCount, len(tables), func(ctx context.Context, index int) error {
+			table := tables[index]
+			version, err := r.loadShards(ctx, table, true)
+			if err != nil {
+				return table.describeFailure(err)
+			}
+			for index := range publication.Objects {
+				if publication.Objects[index].StagingName == table.stagingName {
+					publication.Objects[index].VerifiedVersion = version
+				}
+			}
+			return nil
+		})
+		if err == nil {
+			err = r.changeCatalog(ctx, publication)
+		}
+		if err == nil {
+			r.waitForIndexes(ctx, tables)
+		}
+		if !errcode.Is(err, errcode.MetadataMismatch) || attempt == maximumAttempts || !wait.Sleep(ctx, retryDelay) {
+			return err
+		}
 	}
-	r.waitForIndexes(ctx, tableUUIDs)
-	return nil
 }
 
 // planRestore fails if the restore would, before any row is moved.
-func (r *statementRun) planRestore(ctx context.Context, stored *root) (publication *ddl.PublishRestore, tables []restoredTable, _ error) {
+func (r *statementRun) planRestore(ctx context.Context, stored *root) (publication *ddl.PublishRestore, tables []*restoredTable, _ error) {
 	records := column.MapSlice(stored.Tables, func(table *tableBackup) *ddl.Table { return table.Record })
-	selected, err := candidates{databases: stored.Databases, tables: records, newMissingError: func(_ errcode.Code, description string) error {
+	selected, err := candidates{databases: stored.Databases, tables: records, isBackup: true, newMissingError: func(_ errcode.Code, description string) error {
 		return errcode.New(errcode.BackupEntryNotFound, "the backup %s lacks the %s", r.location, description)
 	}}.selectObjects(r.Elements, r.Database)
 	if err != nil {
@@ -74,11 +125,10 @@ func (r *statementRun) planRestore(ctx context.Context, stored *root) (publicati
 	publication = &ddl.PublishRestore{Databases: selected.databases}
 	var statements []sql.Statement
 	for _, table := range selected.tables {
-		object := ddl.RestoredObject{Source: table.record, Name: table.newName}
+		object := ddl.RestoredObject{Source: table.record, Name: table.newName, ViewName: table.viewName}
 		if table.record.IsStored() {
-			restored := restoredTable{tableBackup: stored.findTable(table.record.Definition.UUID), partitionIDs: table.partitionIDs}
-			restored.stagingName = sql.TableName{Database: ddl.DefaultDatabase, Name: r.getStagingPrefix() + rand.Text()}
-			if err := r.planTable(ctx, stored, &restored); err != nil {
+			restored := &restoredTable{tableBackup: stored.findTable(table.record.Definition.UUID), partitionIDs: table.partitionIDs, stagingName: r.reserveStagingName()}
+			if err := r.planTable(ctx, stored, restored); err != nil {
 				return nil, nil, err
 			}
 			object.StagingName, tables = restored.stagingName, append(tables, restored)
@@ -86,7 +136,7 @@ func (r *statementRun) planRestore(ctx context.Context, stored *root) (publicati
 		}
 		publication.Objects = append(publication.Objects, object)
 	}
-	if err := checkDeletesOfViews(publication.Objects, tables); err != nil {
+	if err := cmp.Or(r.checkChosenClusters(), r.markDerivedViews(publication.Objects, tables)); err != nil {
 		return nil, nil, err
 	}
 	// As in ClickHouse, a missing database is created also for a single table.
@@ -106,45 +156,64 @@ func (r *statementRun) planTable(ctx context.Context, stored *root, table *resto
 			return errcode.New(errcode.BackupEntryNotFound, "the backup of %s was limited to other partitions than ID %s", ddl.GetName(record.Definition), id)
 		}
 	}
-	names := slices.Compact(slices.Sorted(slices.Values(append(record.BackupDestinations, r.location.store.Name))))
-	record.BackupDestinations = slices.DeleteFunc(names, func(name string) bool {
-		store, err := r.findDestination(name)
-		return err != nil || store.IsReadOnly
-	})
+	probes := r.probeDestinations(ctx, record)
 	if !r.AllowsDeletedRows {
-		table.deleteKeys, err = r.listAppliedDeletes(ctx, stored.ID, table.tableBackup)
+		if table.deleteKeys, err = r.listAppliedDeletes(ctx, stored, table.tableBackup, probes); err != nil {
+			return err
+		}
+	}
+	return r.assignDestinations(ctx, record, probes)
+}
+
+func (r *statementRun) fillTable(ctx context.Context, table *restoredTable) error {
+	record, definition := *table.Record, *table.Record.Definition
+	if record.Definition = &definition; table.derived != nil { // A table begins above the versions of all its inserts.
+		definition.Version = table.derived.Version
+	}
+	if err := r.changeCatalog(ctx, &ddl.StageRestore{Name: table.stagingName, Source: &record}); err != nil {
+		return err
+	}
+	for operations := range slices.Chunk(table.Placements, maximumOperationsPerEntry) {
+		if err := r.changeCatalog(ctx, &ddl.PlaceStreams{Name: table.stagingName, Operations: operations}); err != nil {
+			return err
+		}
+	}
+	staged, err := r.Catalog.GetState().Resolve(table.stagingName)
+	if err == nil {
+		table.stagingUUID = staged.UUID
+		_, err = r.loadShards(ctx, table, false)
 	}
 	return err
 }
 
-func (r *statementRun) fillTable(ctx context.Context, table restoredTable) (tableUUID string, _ error) {
-	if err := r.changeCatalog(ctx, &ddl.StageRestore{Name: table.stagingName, Source: table.Record}); err != nil {
-		return "", err
+// loadShards returns the version of the staging table that each shard had reached.
+func (r *statementRun) loadShards(ctx context.Context, table *restoredTable, isVerification bool) (version uint64, _ error) {
+	staged, err := getTable(r.Catalog.GetState(), table.stagingUUID)
+	if err != nil || table.ShardDirectories == nil {
+		return 0, err
 	}
-	for operations := range slices.Chunk(table.Placements, maximumOperationsPerEntry) {
-		if err := r.changeCatalog(ctx, &ddl.PlaceStreams{Name: table.stagingName, Operations: operations}); err != nil {
-			return "", err
-		}
-	}
-	staged, err := r.Catalog.GetState().Resolve(table.stagingName)
-	if err != nil {
-		return "", err
-	}
-	_, reports, err := r.runOnShards(ctx, staged, loadMethod, func(shard int) transferRequest {
-		return transferRequest{
+	_, reports, err := r.runOnShards(ctx, staged.Definition, loadMethod, func(shard int) transferRequest {
+		request := transferRequest{
 			Directory: table.ShardDirectories[shard-1], PartitionIDs: table.partitionIDs, SourceUUID: table.Record.Definition.UUID, DeleteKeys: table.deleteKeys,
+			HasViews: table.hasViews, IsUnarchivedOnly: table.isUnarchivedOnly, IsVerification: isVerification,
 		}
+		if table.derived != nil {
+			request.DerivedUUID, request.DerivedVersion = table.derived.UUID, table.derived.Version
+		}
+		return request
 	})
-	r.Progress.addFiles(reports)
-	return staged.UUID, err
+	if !isVerification && !table.isUnarchivedOnly {
+		r.Progress.addFiles(reports)
+	}
+	return staged.Definition.Version, err
 }
 
 // waitForIndexes returns once each shard takes inserts, or after IdleTimeout. Until then they get a retryable error, so a failure is none of the statement.
-func (r *statementRun) waitForIndexes(ctx context.Context, tableUUIDs []string) {
+func (r *statementRun) waitForIndexes(ctx context.Context, tables []*restoredTable) {
 	ctx, cancel := context.WithTimeout(ctx, r.IdleTimeout)
 	defer cancel()
-	for _, tableUUID := range tableUUIDs {
-		record := r.Catalog.GetState().FindTableByUUID(tableUUID)
+	for _, restored := range tables {
+		record := r.Catalog.GetState().FindTableByUUID(restored.stagingUUID)
 		if record == nil {
 			continue
 		}
@@ -161,19 +230,23 @@ func (r *statementRun) waitForIndexes(ctx context.Context, tableUUIDs []string) 
 
 func (s *Service) getStagingPrefix() string { return stagingPrefix + s.NodeName + "." }
 
-// DropAbandonedTables drops the staging tables of this node whose RESTORE has failed, also in an earlier process, until ctx ends.
+// DropAbandonedTables drops the staging tables of this node whose RESTORE has ended, also in an earlier process, until ctx ends.
 func (s *Service) DropAbandonedTables(ctx context.Context) {
 	for wait.Sleep(ctx, stagingCheckInterval) {
-		for _, table := range s.Catalog.GetState().ListStoredTables() {
-			name := ddl.GetName(table)
-			if _, isRunning := s.stagingNames.Load(name); isRunning || table.Restored == nil || !strings.HasPrefix(name.Name, s.getStagingPrefix()) {
-				continue
+		var names []sql.TableName // A view must be dropped with its tables.
+		for _, table := range s.Catalog.GetState().ListTables() {
+			name, isRestored := ddl.GetName(table.Definition), table.Definition.Restored != nil || table.Definition.View != nil
+			if _, isRunning := s.stagingNames.Load(name); !isRunning && isRestored && strings.HasPrefix(name.Name, s.getStagingPrefix()) {
+				names = append(names, name)
 			}
-			dropContext, cancel := context.WithTimeout(ctx, cleanupTimeout)
-			err := s.Catalog.Execute(dropContext, &sql.DropTable{Tables: []sql.TableName{name}, IfExists: true}, "")
-			if cancel(); err != nil && ctx.Err() == nil {
-				s.Logger.Warn("the staging table of a failed RESTORE is not dropped yet", "table", name.String(), "error", err)
-			}
+		}
+		if names == nil {
+			continue
+		}
+		dropContext, cancel := context.WithTimeout(ctx, cleanupTimeout)
+		err := s.Catalog.Execute(dropContext, &sql.DropTable{Tables: names, IfExists: true}, "")
+		if cancel(); err != nil && ctx.Err() == nil {
+			s.Logger.Warn("the staging tables of a RESTORE are not dropped yet", "tables", fmt.Sprint(names), "error", err)
 		}
 	}
 }

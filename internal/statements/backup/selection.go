@@ -23,7 +23,8 @@ type selection struct {
 type selectedTable struct {
 	record       *ddl.Table
 	newName      sql.TableName
-	partitionIDs []string // Nil means all.
+	partitionIDs []string      // Nil means all.
+	viewName     sql.TableName // See ddl.RestoredObject.
 }
 
 func (s *selection) findTable(tableUUID string) *selectedTable {
@@ -38,6 +39,7 @@ type candidates struct {
 	databases       []*ddl.Database
 	tables          []*ddl.Table
 	newMissingError func(code errcode.Code, description string) error
+	isBackup        bool
 }
 
 func (c candidates) findTable(matches func(*ddl.Table) bool) *ddl.Table {
@@ -60,6 +62,7 @@ func (c candidates) selectObjects(elements []sql.BackupElement, sessionDatabase 
 		}
 	}
 	for index, table := range selected.tables {
+		c.replaceViewByTable(selected, table)
 		definition := table.record.Definition
 		if selected.findTable(definition.UUID) != selected.tables[index] {
 			return nil, errcode.New(errcode.BadArguments, "the statement names %s more than once", ddl.GetName(definition))
@@ -68,7 +71,7 @@ func (c candidates) selectObjects(elements []sql.BackupElement, sessionDatabase 
 			continue
 		}
 		for _, tableUUID := range []string{definition.View.SourceUUID, definition.View.TargetUUID} {
-			linked := c.findTable(func(other *ddl.Table) bool { return other.Definition.UUID == tableUUID })
+			linked := c.findTableByUUID(tableUUID)
 			if isOwned := definition.View.OwnsTarget && tableUUID == definition.View.TargetUUID; isOwned && selected.findTable(tableUUID) == nil {
 				selected.tables = append(selected.tables, &selectedTable{record: linked, newName: ddl.GetName(linked.Definition)})
 			}
@@ -79,6 +82,18 @@ func (c candidates) selectObjects(elements []sql.BackupElement, sessionDatabase 
 		}
 	}
 	return selected, nil
+}
+
+// replaceViewByTable gives the name of a view with ENGINE to its table, if the source is left out because no backup can restore it.
+func (c candidates) replaceViewByTable(selected *selection, table *selectedTable) {
+	view := table.record.Definition.View
+	if c.isBackup && view != nil && view.OwnsTarget && selected.findTable(view.SourceUUID) == nil && c.findTableByUUID(view.SourceUUID).HasKafkaPassword() {
+		table.record, table.viewName = c.findTableByUUID(view.TargetUUID), ddl.GetName(table.record.Definition)
+	}
+}
+
+func (c candidates) findTableByUUID(tableUUID string) *ddl.Table {
+	return c.findTable(func(table *ddl.Table) bool { return table.Definition.UUID == tableUUID })
 }
 
 func (c candidates) addTable(selected *selection, element sql.BackupElement, sessionDatabase string) error {

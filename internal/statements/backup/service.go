@@ -74,7 +74,7 @@ func (s *Service) Execute(ctx context.Context, request Request) error {
 	if err = cmp.Or(err, s.Catalog.Confirm(ctx)); err != nil {
 		return err
 	}
-	run := &statementRun{Service: s, Request: request, location: location}
+	run := &statementRun{Service: s, Request: request, location: location, seenClusterIDs: map[string]bool{}}
 	if request.IsRestore {
 		return run.restore(ctx)
 	}
@@ -86,6 +86,11 @@ type statementRun struct {
 	*Service
 	Request
 	location location
+	probes   []destinationProbe // Without listings. See probeDestinations.
+	// seenClusterIDs has the clusters with a record for a table of the statement.
+	seenClusterIDs map[string]bool
+	// reservedNames has the elements of stagingNames that belong to the statement.
+	reservedNames []sql.TableName
 }
 
 func (r *statementRun) changeCatalog(ctx context.Context, statement sql.Statement) error {

@@ -43,6 +43,16 @@ type transferRequest struct {
 	// SourceUUID is the table from which a load has its files, and DeleteKeys names the records of the deletes that it applies.
 	SourceUUID string
 	DeleteKeys []string
+	// HasViews makes an upload store what the restore of a view needs, and a load log the counted inserts. It needs cluster format version 5,
+	// as do the next three fields.
+	HasViews bool
+	// IsUnarchivedOnly limits a load to the parts from which a view can derive rows.
+	IsUnarchivedOnly bool
+	// DerivedUUID, if not empty, is a table whose parts at DerivedVersion a load adds to those of the backup.
+	DerivedUUID    string
+	DerivedVersion uint64
+	// IsVerification makes a load only compare the shard with the backup. 81409328 repeats the load, which ends with that.
+	IsVerification bool
 }
 
 // transferReport has the totals so far.

@@ -64,6 +64,11 @@ func (s *Service) uploadShard(ctx context.Context, t *transfer) error {
 		}
 	}
 	list := shardList{Directory: t.Directory, Parts: make([]storedPart, len(files)), Offsets: export.Offsets}
+	if t.HasViews {
+		if list.CountedObjectCount, err = t.storeCountedInserts(ctx, export); err != nil {
+			return err
+		}
+	}
 	err = runForEach(ctx, concurrentFileCount, len(files), func(ctx context.Context, index int) (err error) {
 		if list.Parts[index], err = t.storePart(ctx, export, files[index], baseParts); err != nil {
 			return err
@@ -72,6 +77,8 @@ func (s *Service) uploadShard(ctx context.Context, t *transfer) error {
 			isUnarchived, err := files[index].MapInserts(func(insert part.Insert) bool { return !export.Table.IsArchived(insert.TableVersion) })
 			if err != nil || slices.Contains(isUnarchived, true) {
 				t.hasUnarchivedInserts.Store(true)
+			} else {
+				list.Parts[index].IsArchived = t.HasViews
 			}
 		}
 		t.reportStep()
@@ -85,10 +92,10 @@ func (s *Service) uploadShard(ctx context.Context, t *transfer) error {
 	if err != nil {
 		return err
 	}
-	if err = writeObject(ctx, t.backup.store, t.backup.getKey(t.Directory+"/"+shardListName), list); errors.Is(err, objectstore.ErrExists) {
-		return nil // The client has repeated a request whose reply was lost.
+	if err := s.checkMarker(ctx, t); err != nil { // A volume can have been unmounted meanwhile.
+		return err
 	}
-	return err
+	return writeObject(ctx, t.backup.store, t.backup.getKey(t.Directory+"/"+shardListName), list)
 }
 
 func (t *transfer) readBaseParts(ctx context.Context) (map[partIdentity]storedPart, error) {
@@ -101,13 +108,13 @@ func (t *transfer) readBaseParts(ctx context.Context) (map[partIdentity]storedPa
 	}
 	parts := make(map[partIdentity]storedPart, len(list.Parts))
 	for _, stored := range list.Parts {
-		stored.BackupPath = cmp.Or(stored.BackupPath, t.BasePath)
+		stored.BackupPath, stored.IsArchived = cmp.Or(stored.BackupPath, t.BasePath), false
 		parts[stored.partIdentity] = stored
 	}
 	return parts, nil
 }
 
-// storePart uploads file, unless the base has an object with its rows.
+// storePart uploads file, unless the base has an intact object with its rows.
 func (t *transfer) storePart(ctx context.Context, export *replica.Export, file *part.File, baseParts map[partIdentity]storedPart) (storedPart, error) {
 	name, isPart := inventory.ParseFileName(filepath.Base(file.Path()))
 	if !isPart {
@@ -127,7 +134,9 @@ func (t *transfer) storePart(ctx context.Context, export *replica.Export, file *
 			return storedPart{}, sizeError
 		}
 		if err == nil && !hasDeletedRows && sizeBytes == earlier.SizeBytes {
-			return earlier, nil
+			if isIntact, err := t.verifyObject(ctx, earlier); err != nil || isIntact {
+				return earlier, err
+			}
 		}
 	}
 	err := t.backup.store.Write(ctx, describe(summary).getKey(t.backup), false, func(output io.Writer) (err error) {
@@ -138,4 +147,27 @@ func (t *transfer) storePart(ctx context.Context, export *replica.Export, file *
 		t.TransferredFileCount.Add(1)
 	}
 	return describe(summary), err
+}
+
+// verifyObject reads the whole object of stored, and reports whether a restore would accept it.
+func (t *transfer) verifyObject(ctx context.Context, stored storedPart) (isIntact bool, err error) {
+	err = t.backup.store.Inspect(ctx, stored.getKey(t.backup), func(object io.ReaderAt) error {
+		summary, err := part.Verify(progressReader{object, t}, int64(stored.SizeBytes))
+		if isIntact = err == nil && summary.Checksum == stored.Checksum; part.IsDamagedContent(err) {
+			return nil
+		}
+		return err
+	})
+	return isIntact, err
+}
+
+// progressReader reports each read as a step of a transfer.
+type progressReader struct {
+	input    io.ReaderAt
+	transfer *transfer
+}
+
+func (r progressReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	r.transfer.reportStep()
+	return r.input.ReadAt(buffer, offset)
 }

@@ -129,7 +129,7 @@ func (s *State) Apply(changes ...*Change) *State {
 	next := &State{
 		Version: s.Version + uint64(len(changes)), databases: maps.Clone(s.databases), tables: maps.Clone(s.tables),
 		tablesByUUID: maps.Clone(s.tablesByUUID), tombstones: s.tombstones, lastDrop: s.lastDrop, FormatVersion: s.FormatVersion, DigestKey: s.DigestKey,
-		Nodes: s.Nodes, UsedShardCount: s.UsedShardCount,
+		Nodes: s.Nodes, UsedShardCount: s.UsedShardCount, lastDroppedTable: s.lastDroppedTable,
 	}
 	for _, change := range changes {
 		next.applyChange(change)
@@ -172,6 +172,7 @@ func (s *State) applyChange(change *Change) {
 	for _, uuid := range change.DroppedTables {
 		if table := s.tablesByUUID[uuid]; table != nil {
 			s.releaseName(table)
+			s.rememberDroppedTable(table)
 			delete(s.tablesByUUID, uuid)
 		}
 		s.tombstones = s.tombstones.add(uuid)

@@ -92,7 +92,9 @@ func Plan(state *State, request Request) (Entry, error) {
 	case *FinishDeletes:
 		p.finishDeletes(statement)
 	case *SetBackupDestination:
-		err = p.setBackupDestination(statement)
+		p.setBackupDestination(statement)
+	case *ForgetBackupDestination:
+		err = p.forgetBackupDestination(statement)
 	case *StageRestore:
 		err = p.stageRestore(statement)
 	case *PlaceStreams:

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -16,14 +17,6 @@ import (
 )
 
 // A RESTORE fills each stored table under a staging name, without its views and its TTL. One entry then gives all objects their names.
-
-// SetBackupDestination is a statement that adds an element to Table.BackupDestinations, or removes one.
-type SetBackupDestination struct {
-	sql.Options
-	TableUUIDs  []string
-	Destination string
-	IsRemoval   bool
-}
 
 // StageRestore is a statement that creates an empty table with the definition of Source, a stored table of a backup.
 type StageRestore struct {
@@ -51,28 +44,12 @@ type RestoredObject struct {
 	Source      *Table
 	Name        sql.TableName
 	StagingName sql.TableName // Of a stored table.
-}
-
-func (p *planner) setBackupDestination(statement *SetBackupDestination) error {
-	for _, tableUUID := range statement.TableUUIDs {
-		table := p.state.FindTableByUUID(tableUUID)
-		if table == nil {
-			return errcode.New(errcode.UnknownTable, "the table with the UUID %s has been dropped", tableUUID)
-		}
-		index := slices.Index(table.BackupDestinations, statement.Destination)
-		switch table = table.clone(); {
-		case index < 0 && !statement.IsRemoval:
-			table.BackupDestinations = append(slices.Clip(table.BackupDestinations), statement.Destination)
-			p.describeEffect("(%s records its deletes in the backup destination %s)", GetName(table.Definition), statement.Destination)
-		case index >= 0 && statement.IsRemoval:
-			table.BackupDestinations = slices.Delete(slices.Clone(table.BackupDestinations), index, index+1)
-			p.describeEffect("ALTER TABLE %s %s '%s'", GetName(table.Definition), sql.ForgetBackupDestination, statement.Destination)
-		default:
-			continue
-		}
-		p.change.Tables = append(p.change.Tables, table)
-	}
-	return nil
+	// VerifiedVersion, if not 0, is the version of the staging table at which it had exactly the rows of the backup.
+	VerifiedVersion uint64
+	// ViewName, if not zero, is the name that the table had through its view, which is not restored.
+	ViewName sql.TableName
+	// IsArchived says that the target has the rows of this view for all inserts of the backup.
+	IsArchived bool
 }
 
 func (p *planner) stageRestore(statement *StageRestore) error {
@@ -140,10 +117,10 @@ func (p *planner) publishRestore(statement *PublishRestore) error {
 			return err
 		}
 		source := object.Source.Definition
-		restored.bySourceUUID[source.UUID], restored.sources[source.UUID], restored.newNames[GetName(source)] = table, object.Source, object.Name
+		restored.bySourceUUID[source.UUID], restored.sources[source.UUID], restored.newNames[cmp.Or(object.ViewName, GetName(source))] = table, object.Source, object.Name
 	}
 	for _, object := range statement.Objects {
-		if err := p.linkRestoredObject(object.Source, restored); err != nil {
+		if err := p.linkRestoredObject(object, restored); err != nil {
 			return err
 		}
 	}
@@ -177,13 +154,22 @@ func (p *planner) putRestoredObject(object RestoredObject) (table *Table, _ erro
 		if err != nil {
 			return nil, err
 		}
+		if object.VerifiedVersion != 0 && staged.Version != object.VerifiedVersion {
+			return nil, errcode.New(errcode.MetadataMismatch, "the staging table of %s has version %d, and was verified at %d", object.Name, staged.Version, object.VerifiedVersion)
+		}
 		table = p.editTable(staged.UUID)
+		if err := checkStagingTable(table, source.Definition); err != nil {
+			return nil, err
+		}
 		p.addOperation(table, manifest.IndexParts, "")
 		p.effects = p.effects[:len(p.effects)-1]
 		p.putTable(table)
 		// The retry of an insert without a token can have had other columns, and so another shard.
 		table.Definition.FenceVersion = table.Definition.Version
-		table.IsTTLSuspended, table.KafkaTopics, table.BackupDestinations = source.IsTTLSuspended, source.KafkaTopics, source.BackupDestinations
+		table.IsTTLSuspended, table.KafkaTopics = source.IsTTLSuspended, source.KafkaTopics
+		for _, name := range source.BackupDestinations { // A BACKUP of the lineage can have given the staging table others.
+			table.addBackupDestination(name, source.BackupDestinationIDs[name])
+		}
 	} else {
 		table = source.clone()
 		table.Definition.UUID = uuid.NewSHA1(uuid.Nil, []byte(p.UUID+source.Definition.UUID)).String()
@@ -191,23 +177,37 @@ func (p *planner) putRestoredObject(object RestoredObject) (table *Table, _ erro
 		p.change.Tables = append(p.change.Tables, table)
 	}
 	table.Definition.Database, table.Definition.Name = object.Name.Database, object.Name.Name
-	if source.Definition.Settings[kafkaPasswordSetting] != "" {
-		return nil, errcode.New(errcode.CannotRestoreTable, "no backup has the password of the Kafka table %s; leave out that table and its views with "+
-			"EXCEPT TABLES, and create them again: their targets have the offsets", GetName(source.Definition))
+	if source.HasKafkaPassword() {
+		return nil, errcode.New(errcode.CannotRestoreTable, "no backup has the password of the Kafka table %s; leave out that table and its views with TO, by EXCEPT TABLES. "+
+			"Keep a view with ENGINE: it returns as a table with its rows. Then create the Kafka table, and views TO those tables, which have the offsets", GetName(source.Definition))
 	}
 	return table, nil
 }
 
-// linkRestoredObject makes the new record of source refer to the other new records.
-func (p *planner) linkRestoredObject(source *Table, restored restoredObjects) error {
-	table := restored.bySourceUUID[source.Definition.UUID]
+// HasKafkaPassword reports whether t is a Kafka table that needs a password, also if t is from a backup and lacks it.
+func (t *Table) HasKafkaPassword() bool { return t.Definition.Settings[kafkaPasswordSetting] != "" }
+
+// checkStagingTable fails if a statement has changed staged in a way that its row count does not show.
+func checkStagingTable(staged *Table, source *schema.Table) error {
+	changesRows := func(o manifest.PartitionOperation) bool {
+		return o.Kind != manifest.StopMerges && o.Kind != manifest.StartMerges
+	}
+	if len(staged.Deletes) > 0 || slices.ContainsFunc(staged.Operations, changesRows) || !bytes.Equal(encodeJSON(staged.Definition.Columns), encodeJSON(source.Columns)) {
+		return errcode.New(errcode.CannotRestoreTable, "nothing was restored: a statement has changed the staging table of %s; repeat the RESTORE", GetName(source))
+	}
+	return nil
+}
+
+// linkRestoredObject makes the new record of object refer to the other new records.
+func (p *planner) linkRestoredObject(object RestoredObject, restored restoredObjects) error {
+	table := restored.bySourceUUID[object.Source.Definition.UUID]
 	switch {
 	case table.Target != nil:
 		return renameDistributedTarget(table, restored.rename(*table.Target))
 	case table.Definition.NamedQuery != nil:
 		return renameQuerySources(table.Definition, restored.rename)
 	case table.Definition.View != nil:
-		return p.linkRestoredView(source.Definition, restored)
+		return p.linkRestoredView(object.Source.Definition, object.IsArchived, restored)
 	}
 	return nil
 }

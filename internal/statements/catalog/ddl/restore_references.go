@@ -14,7 +14,7 @@ import (
 // This file changes the names and UUIDs by which a restored object refers to others.
 
 // linkRestoredView takes a materialized view of the backup, whose source and target are restored too.
-func (p *planner) linkRestoredView(backedUp *schema.Table, restored restoredObjects) (err error) {
+func (p *planner) linkRestoredView(backedUp *schema.Table, isArchived bool, restored restoredObjects) (err error) {
 	view, described := restored.bySourceUUID[backedUp.UUID].Definition, *backedUp.View
 	source, target := restored.bySourceUUID[described.SourceUUID].Definition, restored.bySourceUUID[described.TargetUUID].Definition
 	view.View, described.SourceUUID, described.TargetUUID = &described, source.UUID, target.UUID
@@ -39,6 +39,9 @@ func (p *planner) linkRestoredView(backedUp *schema.Table, restored restoredObje
 		rollup := earlier.Rollups[index]
 		rollup.ViewUUID, rollup.ViewName, rollup.Query, rollup.TargetUUID = view.UUID, GetName(view).String(), described.Query, target.UUID
 		rollup.SourceUUID, rollup.SourceDatabase, rollup.SourceName = source.UUID, source.Database, source.Name
+		if isArchived {
+			rollup.ArchivedVersion = source.Restored.Version + 1
+		}
 		table.Rollups, table.RollupVersion, table.AbandonedVersions = append(table.Rollups, rollup), table.Version, earlier.AbandonedVersions
 	}
 	return nil
@@ -78,7 +81,7 @@ func renameQuerySources(table *schema.Table, rename func(sql.TableName) sql.Tabl
 		return err
 	}
 	for former, database := range newDatabases {
-		mention := regexp.MustCompile(`(^|\W)` + regexp.QuoteMeta(former) + "(`?\\.|')")
+		mention := regexp.MustCompile(`(^|\W)` + regexp.QuoteMeta(former) + "(`?\\.|')|(?i:cluster\\w*)\\([^,()]*, *`?" + regexp.QuoteMeta(former) + "`?,")
 		isExact = isExact && (former == database || !mention.MatchString(named.Query+strings.Join(named.Clauses, " ")))
 	}
 	if !isExact {

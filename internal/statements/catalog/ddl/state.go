@@ -69,6 +69,8 @@ type Table struct {
 	KafkaTopics   map[string]KafkaTopic `json:"kafka_topics,omitempty"`
 	// BackupDestinations names the destinations in which each DELETE is recorded, because they can have earlier rows of the table.
 	BackupDestinations []string `json:"backup_destinations,omitempty"`
+	// BackupDestinationIDs has, by name, the ID that a destination must show before a write. It needs cluster format version 5.
+	BackupDestinationIDs map[string]string `json:"backup_destination_ids,omitempty"`
 }
 
 // IsStored reports whether the table has rows of its own.
@@ -124,6 +126,8 @@ type State struct {
 	tablesByUUID map[string]*Table
 	tombstones   tombstoneSet
 	lastDrop     *tableDrop
+
+	lastDroppedTable *droppedTable
 }
 
 // tableDrop is an element of the immutable list of dropped tables, which starts with the latest.

@@ -135,7 +135,7 @@ func (c *Identifier) makeRequestIdentity(content insertid.Identity, scope insert
 	}
 	return insertid.Identity{
 		BlockID:     window.MakeRequestID(identity.MakeTokenID(c.input.FallbackToken), cmp.Or(content.AliasID, content.BlockID)),
-		ContentHash: content.ContentHash, RoutingID: content.RoutingID, Keys: content.Keys,
+		ContentHash: content.ContentHash, RoutingID: content.RoutingID, Keys: content.Keys, IsTokenLookup: true,
 		Window: manifest.Window{Seconds: math.MaxUint32}, // A permanent identity would match only the first generation of the content.
 	}
 }

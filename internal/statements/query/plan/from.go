@@ -225,32 +225,10 @@ func (b *binder) evaluateNumbersArguments(call *sql.Function) (*Numbers, error) 
 	return numbers, nil
 }
 
-// parseClusterArguments returns the table of (cluster, database.table) or (cluster, database, table).
 func (b *binder) parseClusterArguments(call *sql.Function) (sql.TableName, error) {
-	var names []string
-	for _, argument := range call.Arguments {
-		switch node := argument.(type) {
-		case *sql.Identifier:
-			names = append(names, node.Parts...)
-		case *sql.Literal:
-			text, _ := node.Value.(string)
-			if len(call.Arguments) == 2 && len(names) == 1 {
-				names = append(names, strings.SplitN(text, ".", 2)...)
-			} else {
-				names = append(names, text)
-			}
-		default:
-			return sql.TableName{}, errcode.New(errcode.NotImplemented, "table function %s accepts only names and strings as arguments", call.Name)
-		}
+	clusterName, name, err := sql.ParseClusterArguments(call)
+	if err != nil {
+		return name, err
 	}
-	if len(names) != 2 && len(names) != 3 {
-		return sql.TableName{}, errcode.New(errcode.NumberOfArgumentsDoesntMatch, "table function %s needs a cluster and a table", call.Name)
-	}
-	if err := topology.CheckClusterName(names[0], b.options.ClusterName); err != nil {
-		return sql.TableName{}, err
-	}
-	if len(names) == 2 {
-		return sql.TableName{Name: names[1]}, nil
-	}
-	return sql.TableName{Database: names[1], Name: names[2]}, nil
+	return name, topology.CheckClusterName(clusterName, b.options.ClusterName)
 }

@@ -1,0 +1,157 @@
+package backups
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/config"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+func (f *fixture) createPeople(table string) {
+	f.t.Helper()
+	f.runStatements("CREATE TABLE "+table+" (id UInt8) ORDER BY id", "INSERT INTO "+table+" VALUES (1), (2), (3), (4)")
+}
+
+// requireRestoredIDs takes the text after FROM.
+func (f *fixture) requireRestoredIDs(table, location, expected string) {
+	f.t.Helper()
+	f.runStatements("RESTORE TABLE " + table + " AS default.restored FROM " + location)
+	f.requireResult("SELECT arraySort(groupArray(id)) FROM default.restored", expected)
+	f.runStatements("DROP TABLE default.restored")
+}
+
+func (f *fixture) requireRefusedRestore(table, location string, expectedTexts ...string) {
+	f.t.Helper()
+	f.requireError("RESTORE TABLE "+table+" AS default.restored FROM "+location, errcode.CannotRestoreTable, expectedTexts...)
+}
+
+// listLineageFiles returns the files in directory that record the deletes of table, which must not be a restored one, and match pattern.
+func (f *fixture) listLineageFiles(directory, table, pattern string) []string {
+	f.t.Helper()
+	paths, err := filepath.Glob(filepath.Join(directory, ".deletes", f.runQuery("SELECT uuid FROM system.tables WHERE concat(database, '.', name) = '"+table+"'"), pattern))
+	require.NoError(f.t, err)
+	return paths
+}
+
+// unmountDirectory leaves an empty mount point. mount fails if that has got a file.
+func unmountDirectory(t *testing.T, directory string) (mount func()) {
+	require.NoError(t, os.Rename(directory, directory+".volume"))
+	require.NoError(t, os.Mkdir(directory, 0o750))
+	return func() {
+		t.Helper()
+		require.NoError(t, os.Remove(directory))
+		require.NoError(t, os.Rename(directory+".volume", directory))
+	}
+}
+
+func TestDeleteRecordsOfThreeClusters(t *testing.T) {
+	t.Parallel()
+	offsite := config.BackupDestination{Name: "offsite", Directory: t.TempDir()}
+	origin := startFixture(t, 1, "", offsite)
+	// One has the cluster file of the origin, as a test cluster from the same template does.
+	second := startFixtureWithOptions(t, localcluster.Options{Configure: func(c *config.Config) {
+		c.ClusterID, c.BackupDestinations = origin.Config.ClusterID, origin.Config.BackupDestinations
+	}})
+	third := startFixture(t, 1, origin.directory, offsite)
+	for name, test := range map[string]func(origin, second, third *fixture, offsiteDirectory string){
+		"histories": testDeletesOfOtherClusters, "ends": testLostLastRecords, "destinations": testLaterDestination, "mounts": testUnmountedDestination,
+	} {
+		origin.runSubtest(name, func(f *fixture) { test(f, second.forTest(f.t), third.forTest(f.t), offsite.Directory) })
+	}
+	origin.runSubtest("pending", testRecordWithoutFirstNode)
+}
+
+func testDeletesOfOtherClusters(origin, second, third *fixture, _ string) {
+	const table, location = "histories.t", "File('histories')"
+	origin.createPeople(table)
+	origin.runStatements("BACKUP TABLE "+table+" TO "+location, "DELETE FROM "+table+" WHERE id = 1")
+	second.runStatements("RESTORE TABLE "+table+" FROM "+location, "DELETE FROM "+table+" WHERE id = 2")
+	origin.requireRestoredIDs(table, location, "[2,3,4]")
+	second.requireRestoredIDs(table, location, "[3,4]")
+
+	// To the third cluster, the second can be a test cluster or the successor of the first.
+	_, err := third.node.Execute(third.t, client.Request{Query: "RESTORE TABLE " + table + " FROM " + location})
+	if !errcode.Is(err, errcode.CannotRestoreTable) {
+		third.t.Fatalf("error %v, expected code 608", err)
+	}
+	third.requireError("RESTORE TABLE "+table+" FROM "+location+" SETTINGS apply_deletes_of_clusters = 'misspelled'", errcode.BadArguments, "no DELETE of that cluster")
+	third.requireRestoredIDs(table, location+" SETTINGS apply_deletes_of_clusters = ''", "[2,3,4]")
+	third.requireRestoredIDs(table, location+" SETTINGS "+regexp.MustCompile(`apply_deletes_of_clusters = '[\w-]+'`).FindString(err.Error()), "[3,4]")
+}
+
+func testLostLastRecords(origin, second, _ *fixture, _ string) {
+	const table, location = "ends.t", "File('ends')"
+	origin.createPeople(table)
+	origin.runStatements("BACKUP TABLE "+table+" TO "+location, "DELETE FROM "+table+" WHERE id = 1 SETTINGS mutations_sync = 2")
+	endPaths := origin.listLineageFiles(origin.directory, table, "end")
+	origin.runStatements("DELETE FROM " + table + " WHERE id = 2 SETTINGS mutations_sync = 2")
+	lastRecord := origin.listLineageFiles(origin.directory, table, "*."+origin.runQuery("SELECT max(toUInt64(mutation_id)) FROM system.mutations WHERE database = 'ends'"))[0]
+	origin.runStatements("DROP TABLE " + table)
+	second.requireRestoredIDs(table, location, "[3,4]")
+
+	require.NoError(origin.t, os.Rename(lastRecord, lastRecord+".lost"))
+	second.requireRefusedRestore(table, location, "lacks the record of the DELETE")
+	require.NoError(origin.t, os.Remove(endPaths[0]))
+	second.requireRefusedRestore(table, location, "names the last DELETE")
+	origin.requireRefusedRestore(table, location, "lacks the record of the DELETE")
+	// A later backup does not vouch for the records of the earlier one.
+	second.runStatements("RESTORE TABLE "+table+" FROM "+location+" SETTINGS allow_deleted_rows = 1", "BACKUP TABLE "+table+" TO File('ends-later')")
+	second.requireRefusedRestore(table, location, "names the last DELETE")
+	require.NoError(origin.t, os.Rename(lastRecord+".lost", lastRecord))
+	origin.requireRestoredIDs(table, location, "[3,4]")
+}
+
+func testLaterDestination(origin, second, third *fixture, offsiteDirectory string) {
+	const table, local, offsite = "destinations.t", "Disk('local', 'destinations')", "Disk('offsite', 'destinations')"
+	origin.createPeople(table)
+	origin.runStatements("BACKUP TABLE "+table+" TO "+local, "BACKUP TABLE "+table+" TO "+offsite)
+	// The first backup does not know the second destination.
+	second.runStatements("RESTORE TABLE "+table+" FROM "+local, "DELETE FROM "+table+" WHERE id = 1 SETTINGS mutations_sync = 2", "DROP TABLE "+table)
+	second.requireRestoredIDs(table, offsite, "[2,3,4]")
+
+	// A cluster that has never seen that destination takes its mount point for an unused one.
+	mount := unmountDirectory(origin.t, offsiteDirectory)
+	third.runStatements("RESTORE TABLE "+table+" FROM "+local+" SETTINGS apply_deletes_of_clusters = ''", "DELETE FROM "+table+" WHERE id = 2 SETTINGS mutations_sync = 2")
+	mount()
+	third.requireRefusedRestore(table, offsite, "lacks the record of the DELETE")
+	second.requireRefusedRestore(table, offsite, "have deleted rows from their own copies")
+}
+
+func testUnmountedDestination(f, _, _ *fixture, offsiteDirectory string) {
+	const table, location = "mounts.t", "Disk('offsite', 'mounts')"
+	f.createPeople(table)
+	f.createPeople("mounts.other")
+	f.runStatements("BACKUP TABLE " + table + " TO " + location)
+	mount := unmountDirectory(f.t, offsiteDirectory)
+	f.requireError("DELETE FROM "+table+" WHERE id = 1", errcode.Unfinished, "is not mounted")
+	f.requireError("BACKUP TABLE mounts.other TO Disk('offsite', 'other')", errcode.BadArguments, "is not mounted")
+	f.node.WaitForResult(f.t, "SELECT count() FROM system.mutations WHERE database = 'mounts' AND NOT is_done AND latest_fail_reason LIKE '%is not mounted%'", "1")
+	mount()
+	f.node.WaitForResult(f.t, "SELECT is_done FROM system.mutations WHERE database = 'mounts'", "1")
+	f.requireRestoredIDs(table, location, "[2,3,4]")
+}
+
+func testRecordWithoutFirstNode(f *fixture) {
+	const table, location = "pending.t", "File('pending')"
+	f.node = f.Nodes[1]
+	f.createPeople(table)
+	f.runStatements("BACKUP TABLE "+table+" TO "+location, "RENAME TABLE "+table+" TO pending.original", "RESTORE TABLE "+table+" FROM "+location)
+	clustertest.KillNodes(f.Nodes[0])
+	mount := unmountDirectory(f.t, f.directory)
+	f.requireError("DELETE FROM "+table+" WHERE id = 1", errcode.Unfinished)
+	mount()
+	clustertest.WaitUntil(f.t, "another node has recorded the DELETE", func() error {
+		if f.listLineageFiles(f.directory, "pending.original", "*_*") == nil {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+	f.requireRestoredIDs(table, location, "[2,3,4]")
+}

@@ -1,0 +1,39 @@
+package faults
+
+import (
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/config"
+)
+
+func TestCloneKeepsItsDeletesApart(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	f := startFixture(t, localcluster.Options{Configure: func(c *config.Config) {
+		c.BackupDestinations = []config.BackupDestination{{Name: "local", Directory: directory}}
+	}})
+	runStatements := func(node *clustertest.Node, statements ...string) {
+		t.Helper()
+		for _, statement := range statements {
+			node.MustExecuteWithRetries(t, client.Request{Query: statement})
+		}
+	}
+	runStatements(f.Nodes[0], "CREATE TABLE people (id UInt8) ORDER BY id", "INSERT INTO people VALUES (1), (2), (3), (4)", "BACKUP TABLE people TO File('b')")
+	directories, changePorts := f.copyNodes(), f.reserveNodePorts()
+	f.startNodes(f.Nodes...)
+	clone, stopClone := f.startCopies(f.writeConfig(func(changed *config.Config) { changePorts(changed); changed.CloneID = "staging" }), directories, "--clone")
+	defer stopClone()
+
+	// Both deletes have the same table UUID and version.
+	runStatements(clone, "DELETE FROM people WHERE id > 2")
+	runStatements(f.Nodes[0], "DELETE FROM people WHERE id = 1")
+	for node, expected := range map[*clustertest.Node]string{f.Nodes[0]: "[2,3,4]", clone: "[2]"} {
+		runStatements(node, "RESTORE TABLE people AS restored FROM File('b')")
+		if actual := node.MustExecuteWithRetries(t, client.Request{Query: "SELECT arraySort(groupArray(id)) FROM restored"}).Text(); actual != expected {
+			t.Errorf("the restored table has %s, expected %s", actual, expected)
+		}
+	}
+}
