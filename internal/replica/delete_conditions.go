@@ -119,11 +119,13 @@ func (h *Host) StoreCondition(ctx context.Context, table *schema.Table, content 
 
 // createDeletes returns the deletes of the files for a reader with table, or nil. It runs under the mutex.
 func (g *group) createDeletes(table *schema.Table) *part.Deletes {
-	return g.createSelectedDeletes(table, func(schema.Delete) bool { return true })
+	return g.createSelectedDeletes(table, func(schema.Delete) bool { return true }, true)
 }
 
 // createSelectedDeletes is createDeletes without some deletes. Together with deletion.ErrConditionErased, List returns the known ones.
-func (g *group) createSelectedDeletes(table *schema.Table, isSelected func(schema.Delete) bool) *part.Deletes {
+// An expiry that cannot be evaluated belongs to a former TTL. A salvage or a load may return its rows, because all replicas get the
+// result. If the files are served, this replica alone would.
+func (g *group) createSelectedDeletes(table *schema.Table, isSelected func(schema.Delete) bool, areFilesServed bool) *part.Deletes {
 	if table == nil || !table.MayHaveDeletedRows() {
 		return nil
 	}
@@ -144,15 +146,15 @@ func (g *group) createSelectedDeletes(table *schema.Table, isSelected func(schem
 			if !isSelected(d) || !deletion.AffectsPartition(d, summary.PartitionID) {
 				continue
 			}
-			switch condition, err := g.loadCondition(ctx, table, d); {
+			switch fileDelete, err := g.loadFileDelete(ctx, table, d, file, summary.PartitionID); {
 			case err != nil && deletion.CanOmitReissued(d, table.Deletes, catalog, appliedVersion, err):
-			case errors.Is(err, deletion.ErrConditionErased) && d.Expiry != nil: // Its column is dropped, so its TTL is gone too.
+			case errors.Is(err, deletion.ErrConditionErased) && d.Expiry != nil && !areFilesServed:
 			case errors.Is(err, deletion.ErrConditionErased):
 				result = errcode.New(errcode.AllReplicasAreStale, "%s: %w (of %s)", file.Path(), err, time.Unix(d.UnixTime, 0).UTC().Format(time.DateTime))
 			case err != nil:
 				return nil, errcode.New(errcode.AllReplicasAreStale, "replica %s lacks the condition of the delete at version %d: %w", g.host.node.Name, d.Version, err)
 			default:
-				deletes = append(deletes, g.createFileDelete(table, d, summary.PartitionID, condition))
+				deletes = append(deletes, fileDelete)
 			}
 		}
 		return deletes, result
@@ -168,6 +170,24 @@ func (g *group) createSelectedDeletes(table *schema.Table, isSelected func(schem
 		}
 	}
 	return deletes
+}
+
+// loadFileDelete fails with deletion.ErrConditionErased unless file has the values of the dropped columns that d reads.
+func (g *group) loadFileDelete(ctx context.Context, table *schema.Table, d schema.Delete, file *part.File, partitionID string) (part.Delete, error) {
+	restored, droppedIDs := deletion.RestoreDroppedColumns(table, d)
+	if restored == nil {
+		return part.Delete{}, deletion.ErrConditionErased
+	}
+	if droppedIDs != nil {
+		if missingIDs, err := file.ListMissingColumns(restored); err != nil || slices.ContainsFunc(droppedIDs, func(id schema.ColumnID) bool { return slices.Contains(missingIDs, id) }) {
+			return part.Delete{}, cmp.Or(err, deletion.ErrConditionErased)
+		}
+	}
+	condition, err := g.loadCondition(ctx, restored, d)
+	if droppedIDs != nil {
+		condition = nil // The caller's reader lacks those columns, and Borrow supplies another.
+	}
+	return g.createFileDelete(restored, d, partitionID, condition), err
 }
 
 // createFileDelete takes the result of loadCondition.
@@ -191,7 +211,7 @@ func (g *group) createFileDelete(table *schema.Table, d schema.Delete, partition
 // loadCondition returns the compiled condition of d, or nil if it exists and does not fit the budget.
 func (g *group) loadCondition(ctx context.Context, table *schema.Table, d schema.Delete) (part.RowCondition, error) {
 	key, memory := conditionKey{d.Version, d.ConditionID}, g.host.conditionMemory
-	if _, isErased := g.conditions.erased.Load(key); isErased || slices.ContainsFunc(d.ColumnIDs, func(id schema.ColumnID) bool { return table.FindColumnByID(id) == nil }) {
+	if _, isErased := g.conditions.erased.Load(key); isErased {
 		return nil, deletion.ErrConditionErased
 	}
 	stored, _ := g.conditions.compiled.Load(key)
@@ -208,7 +228,7 @@ func (g *group) loadCondition(ctx context.Context, table *schema.Table, d schema
 		if err == nil {
 			compiled.condition = memory.reserve(compiled.condition, compiled.sizeBytes)
 			g.conditions.compiled.Store(key, compiled)
-		} else if errors.Is(err, deletion.ErrConditionErased) {
+		} else if errors.Is(err, deletion.ErrConditionErased) && d.Expiry == nil { // That of an expiry depends on table.
 			g.conditions.erased.Store(key, nil)
 		}
 		return compiled, err

@@ -41,8 +41,9 @@ type expiredFiles struct {
 	readError, rowError error
 }
 
-// listExpiredFiles returns the files of snapshot that have expired at the Unix time nowSeconds.
-func (c *expiryChecker) listExpiredFiles(ctx context.Context, snapshot *part.Snapshot, layout TableLayout, nowSeconds int64) (result expiredFiles) {
+// listExpiredFiles returns the files of snapshot that have expired at the Unix time nowSeconds. keepsDeletedInserts says that
+// the table has had a DELETE, and that an expiry can remove the rows of a part that stays.
+func (c *expiryChecker) listExpiredFiles(ctx context.Context, snapshot *part.Snapshot, layout TableLayout, nowSeconds int64, keepsDeletedInserts bool) (result expiredFiles) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	previousExpiries := c.expiries
@@ -57,10 +58,9 @@ func (c *expiryChecker) listExpiredFiles(ctx context.Context, snapshot *part.Sna
 		for _, file := range partition.Files {
 			mayBeExpired, isExpired := analyzeExpiry(ctx, layout, nowSeconds, file.GetRanges)
 			// A part without rows still makes the retries of its inserts duplicates, until its whole partition has expired.
-			if rowCount, err := snapshot.Deletes.CountStoredRows(file); err == nil && rowCount == 0 {
-				_, isExpired = analyzeExpiry(ctx, layout, nowSeconds, func(id schema.ColumnID, _ *column.Type) (part.Ranges, error) { return partition.GetKeyBounds(id) })
-				mayBeExpired = false
-			}
+			// So does one that has lost rows to a DELETE, because its remaining rows do not show when those would have expired.
+			rowCount, err := snapshot.Deletes.CountStoredRows(file)
+			needsExpiredPartition := err == nil && (rowCount == 0 || keepsDeletedInserts && rowCount < file.RowCount())
 			if mayBeExpired && !isExpired {
 				expiry := previousExpiries[file]
 				if expiry.minimumSeconds <= nowSeconds {
@@ -74,6 +74,9 @@ func (c *expiryChecker) listExpiredFiles(ctx context.Context, snapshot *part.Sna
 				if expiry.rowError != nil && result.rowError == nil { // Its message can quote values, which the status must not show.
 					result.rowError = errors.New(failedRowRecord{PartitionID: partition.ID, Code: errcode.Get(expiry.rowError)}.describeRow())
 				}
+			}
+			if needsExpiredPartition && (isExpired || rowCount == 0) {
+				_, isExpired = analyzeExpiry(ctx, layout, nowSeconds, func(id schema.ColumnID, _ *column.Type) (part.Ranges, error) { return partition.GetKeyBounds(id) })
 			}
 			if isExpired && len(result.files) < maxExpiredParts {
 				result.files = append(result.files, file)

@@ -22,7 +22,7 @@ func TestTTLKeepsPartsOlderThanColumnOfFormat1(t *testing.T) {
 		tableLayout, err := layout.Compile(&table)
 		require.NoError(t, err)
 		snapshot := &part.Snapshot{Table: &table, Partitions: []*part.Partition{{Files: []*part.File{file}}}}
-		expired := (&expiryChecker{}).listExpiredFiles(t.Context(), snapshot, tableLayout, 1_800_000_000)
+		expired := (&expiryChecker{}).listExpiredFiles(t.Context(), snapshot, tableLayout, 1_800_000_000, false)
 		if expired.readError != nil || len(expired.files) != expectedCount {
 			t.Errorf("first added column %d: %d expired parts, error %v, expected %d", firstAddedColumnID, len(expired.files), expired.readError, expectedCount)
 		}

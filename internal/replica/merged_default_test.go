@@ -41,7 +41,7 @@ func listExpiredAfterMerge(t *testing.T, ttl string, functionVersion int, expres
 	merged := store.Write(t, output.Bytes(), 1)
 
 	snapshot := &part.Snapshot{Table: &table, Partitions: []*part.Partition{{Files: []*part.File{source, merged}}}}
-	expired := (&expiryChecker{}).listExpiredFiles(t.Context(), snapshot, tableLayout, 1_800_000_000)
+	expired := (&expiryChecker{}).listExpiredFiles(t.Context(), snapshot, tableLayout, 1_800_000_000, false)
 	require.NoError(t, expired.readError)
 	return expired.files
 }

@@ -62,7 +62,7 @@ func (r recoveryGroup) EnqueueDiskCall(call func()) {
 func (r recoveryGroup) GetTable() (*schema.Table, recovery.Layout) { return r.g.table, r.g.layout }
 
 func (r recoveryGroup) CreateDeletes(isSelected func(schema.Delete) bool) *part.Deletes {
-	return r.g.createSelectedDeletes(r.g.table, isSelected)
+	return r.g.createSelectedDeletes(r.g.table, isSelected, false)
 }
 
 func (r recoveryGroup) OpenSnapshot(ctx context.Context, options part.ReadOptions) (*part.Snapshot, error) {

@@ -38,6 +38,7 @@ func (h *Host) runRetention(ctx context.Context) {
 			sweptAt, firstByte = time.Now(), firstByte+1
 		}
 		for _, g := range *h.groups.Load() {
+			g.reportUnloggedDefinition()
 			err := errors.Join(g.expireParts(ctx))
 			g.workFailures.record(partExpiryWork, err)
 			if isSweepDue {
@@ -63,11 +64,12 @@ func (g *group) dropExpiredParts(ctx context.Context) (readError, err error) {
 	var snapshot *part.Snapshot
 	var layout TableLayout
 	var now time.Time
+	var keepsDeletedInserts bool
 	g.runLocked(func() {
 		var isLeader bool
 		now, isLeader = g.machine.GetAgreedTime()
 		if isLeader && g.layout != nil && g.layout.HasTTL() && !g.machine.Manifest().MergesStopped {
-			layout = g.layout
+			layout, keepsDeletedInserts = g.layout, g.table.ExpiresRows && g.machine.Manifest().DeletedAt != 0
 			snapshot, _ = g.createSnapshot(manifest.Position{}, part.ReadOptions{}, true) // A leader that lacks parts tries later.
 		}
 	})
@@ -76,7 +78,7 @@ func (g *group) dropExpiredParts(ctx context.Context) (readError, err error) {
 		return nil, nil
 	}
 	defer snapshot.Release()
-	checked := g.expiryChecker.listExpiredFiles(ctx, snapshot, layout, now.Unix())
+	checked := g.expiryChecker.listExpiredFiles(ctx, snapshot, layout, now.Unix(), keepsDeletedInserts)
 	g.workFailures.record(rowExpiryWork, checked.rowError)
 	handles := g.keepArchivedFiles(snapshot.Table, checked.files)
 	if len(handles) == 0 {

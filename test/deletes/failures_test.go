@@ -31,6 +31,8 @@ func TestStatementsCheckTheStoredRows(t *testing.T) {
 	f.run("CREATE TABLE t (day UInt8, size UInt32, text String) ENGINE = MergeTree PARTITION BY day ORDER BY size",
 		"INSERT INTO t SETTINGS insert_shard_id = 2 VALUES (1, 5, '1'), (1, 6, 'n/a'), (2, 100000000, '300'), (2, 9, '4')")
 
+	f.expectError("DELETE FROM t WHERE size NOT IN (SELECT size FROM t) SETTINGS read_rejected_inserts = 1", "read_rejected_inserts")
+
 	// A query has more memory, and decides the second condition from the partition.
 	f.expectError("DELETE FROM t WHERE has(range(size), 7)", "an expression would use")
 	f.expectError("DELETE FROM t WHERE toUInt32(text) > 100 OR day = 1", "nothing was deleted")

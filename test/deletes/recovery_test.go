@@ -253,6 +253,36 @@ func (f *fixture) removeParts(nodes ...*clustertest.Node) {
 	}
 }
 
+// The end of a delete releases its columns, and a file from before it can still return.
+func TestFinishedDeleteAppliesAfterItsColumnHasChanged(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	tables := map[string]struct{ column, change string }{
+		"dropped":  {"expiry DateTime DEFAULT toDateTime(seconds)", "DROP COLUMN expiry, ADD COLUMN expiry String"},
+		"widened":  {"expiry DateTime DEFAULT toDateTime(seconds)", "MODIFY COLUMN expiry Nullable(DateTime)"},
+		"computed": {"expiry DateTime MATERIALIZED toDateTime(seconds)", "DROP COLUMN expiry"}, // The table keeps no record of its type.
+	}
+	for name, table := range tables {
+		f.run(fmt.Sprintf("CREATE TABLE %s (seconds UInt32, %s) ENGINE = MergeTree ORDER BY seconds", name, table.column),
+			"INSERT INTO "+name+" (seconds) VALUES (1000), (4000000000)", "SYSTEM SYNC REPLICA ON CLUSTER '{cluster}' "+name)
+	}
+	f.save("a", 1, 2)
+	f.run("ALTER TABLE events FREEZE WITH NAME 'nightly'")
+	restoreDisk := f.copyDisk(f.Nodes[1])
+	for name, table := range tables {
+		f.run("ALTER TABLE "+name+" MODIFY TTL expiry SETTINGS mutations_sync = 2", "ALTER TABLE "+name+" REMOVE TTL", "ALTER TABLE "+name+" "+table.change)
+	}
+	f.erase(1, 2)
+	f.run("ALTER TABLE events DROP COLUMN email", "TRUNCATE TABLE events", "ALTER TABLE events ATTACH BACKUP 'nightly'")
+	f.expectResult(selectUsers, "[2]")
+
+	restoreDisk()
+	f.startNodes(f.Nodes[1])
+	for name := range tables {
+		f.Nodes[1].WaitForResult(t, "SELECT seconds FROM "+name+" SETTINGS read_scope = 'replica', select_sequential_consistency = 1", "4000000000")
+	}
+}
+
 func TestNodeThatMissesDeleteKeepsItsConditionForBackup(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 1)

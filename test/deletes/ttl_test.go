@@ -3,6 +3,8 @@ package deletes
 import (
 	"fmt"
 	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
 )
 
 const (
@@ -69,4 +71,15 @@ func TestTTLRemovesSingleRows(t *testing.T) {
 		"CREATE MATERIALIZED VIEW totals_view TO totals AS SELECT id, count() AS events FROM source GROUP BY id", "INSERT INTO source VALUES"+formatRows(5))
 	f.node.WaitForResult(t, "SELECT count() FROM source", "2")
 	f.expectResult("SELECT * FROM totals", "5 3")
+}
+
+func TestRetryOfDeletedInsertIsDuplicateAfterItsPartHasExpired(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	insert := client.Request{Query: "INSERT INTO t VALUES (1, '2090-01-01 00:00:00'), (2, '2001-01-01 00:00:00')", Token: "first"}
+	f.run("CREATE TABLE t (id UInt8, expiry DateTime) ENGINE = MergeTree ORDER BY id")
+	f.node.MustExecuteWithRetries(t, insert)
+	f.run("DELETE FROM t WHERE id = 1 SETTINGS mutations_sync = 2", "ALTER TABLE t MODIFY TTL expiry SETTINGS mutations_sync = 2")
+	f.node.MustExecuteWithRetries(t, insert)
+	f.expectResult("SELECT count() FROM t", "0")
 }

@@ -37,6 +37,9 @@ func (x *execution) deleteRows(ctx context.Context, statement *sql.AlterTable) e
 	if x.settings.ReadScope == settings.ReadScopeReplica {
 		return errcode.New(errcode.BadArguments, "a DELETE removes rows in every shard, so it is not supported with read_scope = 'replica'; use read_scope = 'cluster'")
 	}
+	if x.settings.ReadRejectedInserts {
+		return errcode.New(errcode.BadArguments, "a DELETE removes the rows of the table, so it is not supported with read_rejected_inserts = 1, which gives its subqueries other rows")
+	}
 	name := x.qualify(statement.Table)
 	if _, err := x.resolveCurrentTable(ctx, name); err != nil {
 		return err

@@ -207,6 +207,10 @@ func PreviewAlter(table *schema.Table, commands []sql.AlterCommand, formatVersio
 		}
 		hasNewTTL = hasNewTTL || command.Kind == sql.ModifyTTL
 	}
-	(&planner{Request: Request{FormatVersion: formatVersion}}).recordFunctionVersions(&altered, table, hasNewTTL)
+	p := &planner{Request: Request{FormatVersion: formatVersion}}
+	if p.requireKnownFunctions(&altered) != nil {
+		return nil
+	}
+	p.recordFunctionVersions(&altered, table, hasNewTTL)
 	return &altered
 }

@@ -119,6 +119,9 @@ func (p *planner) deleteRows(statement *DeleteRows) error {
 	}
 	table := p.editTable(stored.UUID)
 	added.Version = table.getLastUsedVersion() + 1
+	if err := checkDefinitionSize(stored, added); err != nil {
+		return err
+	}
 	p.change.Operations[stored.UUID] = []manifest.PartitionOperation{{Version: added.Version, Kind: manifest.DeleteRows, Partition: added.PartitionID}}
 	p.change.Delete = &DeleteChange{TableUUID: stored.UUID, Version: added.Version, Added: &added}
 	p.describeEffect("DELETE FROM %s", GetName(stored))
