@@ -24,6 +24,8 @@ const (
 	shortTimeout = " SETTINGS distributed_ddl_task_timeout = 1"
 	// commitTimeout is for a statement that a stopped shard keeps pending, and that must reach the catalog before it times out.
 	commitTimeout = " SETTINGS distributed_ddl_task_timeout = 10"
+	// anySize follows either, so that a drop does not need the size of a shard that is down.
+	anySize = ", max_table_size_to_drop = 0"
 )
 
 // requireCommand runs a command, and requires its exit code and texts in its output.
@@ -237,7 +239,7 @@ func TestUnfinishedTruncateIsNotRetried(t *testing.T) {
 	killNodes(f.Nodes[7:]...)
 	// The timeout can also end an attempt before the catalog or a running shard has finished.
 	clustertest.WaitUntil(t, "only the stopped shard is pending", func() error {
-		response, err := http.Post("http://"+node.HTTPAddress, "text/plain", strings.NewReader("TRUNCATE TABLE "+table+shortTimeout))
+		response, err := http.Post("http://"+node.HTTPAddress, "text/plain", strings.NewReader("TRUNCATE TABLE "+table+shortTimeout+anySize))
 		require.NoError(t, err)
 		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)
@@ -252,7 +254,7 @@ func TestUnfinishedTruncateIsNotRetried(t *testing.T) {
 		}
 		return findText(string(body), "pending in shard 3,")
 	})
-	if _, err := node.ExecuteWithRetries(t, client.Request{Query: "TRUNCATE TABLE " + table + shortTimeout}); !errcode.Is(err, errcode.Unfinished) || client.IsRetryable(err) {
+	if _, err := node.ExecuteWithRetries(t, client.Request{Query: "TRUNCATE TABLE " + table + shortTimeout + anySize}); !errcode.Is(err, errcode.Unfinished) || client.IsRetryable(err) {
 		t.Fatalf("error %v, expected code 341 that is not retryable", err)
 	}
 }
@@ -296,7 +298,7 @@ func TestSyncOnClusterWaitsForPendingDrop(t *testing.T) {
 	informed, uninformed := f.Nodes[:6], f.Nodes[6:]
 	f.query(informed[0], "CREATE TABLE reloaded"+oneColumn)
 	killNodes(uninformed...)
-	_, err := informed[0].Execute(t, client.Request{Query: "DROP TABLE reloaded" + commitTimeout})
+	_, err := informed[0].Execute(t, client.Request{Query: "DROP TABLE reloaded" + commitTimeout + anySize})
 	require.Contains(t, fmt.Sprint(err), "do not reload the rows before SYSTEM SYNC REPLICA ON CLUSTER")
 	killNodes(informed...)
 	f.startNodes(uninformed...)

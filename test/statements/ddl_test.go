@@ -250,7 +250,8 @@ func TestDDLWithUnavailableShard(t *testing.T) {
 	}
 	for _, statement := range []string{"ALTER TABLE ads.events DROP PARTITION 20270301", "ALTER TABLE ads.events ADD COLUMN added UInt8 DEFAULT 5", "DROP TABLE ads.dropped"} {
 		// The catalog and the running shards must finish within the timeout.
-		expectError(t, issuer, statement+" SETTINGS distributed_ddl_task_timeout = 8", errcode.Unfinished, "pending in shard 2,")
+		expectError(t, issuer, statement+" SETTINGS distributed_ddl_task_timeout = 8, max_table_size_to_drop = 0, max_partition_size_to_drop = 0",
+			errcode.Unfinished, "pending in shard 2,")
 	}
 	issuer.Kill()
 	for _, node := range absent {
