@@ -317,6 +317,8 @@ type recorder struct {
 	queuedBatches sync.Map
 	// queueTables has the names of the permanent tables with insert_queue = 1. It does not change after the clients have started.
 	queueTables []string
+	// dropsAnySize lifts the guard of drops, so that a drop beside a shard that is down stays pending instead of being refused.
+	dropsAnySize bool
 }
 
 func (r *recorder) getTime() time.Duration { return time.Since(r.history.StartTime) }

@@ -187,6 +187,9 @@ func (r *recorder) sendStatement(ctx context.Context, target *node, statement St
 	if statement.Kind != ScriptStep { // A script ends at DDL that is pending, so its steps have the longer default.
 		settings["distributed_ddl_task_timeout"] = statementTimeoutSeconds
 	}
+	if r.dropsAnySize {
+		settings["max_table_size_to_drop"], settings["max_partition_size_to_drop"] = "0", "0"
+	}
 	result, err := target.http.Execute(ctx, client.Request{Query: statement.Text, Settings: settings})
 	r.finishOperation(ctx, &statement.Operation, err, statement.isRefusal)
 	replace(statement)

@@ -82,7 +82,7 @@ func newRunner(options Options) *runner {
 	options.RecoveryTimeout = cmp.Or(options.RecoveryTimeout, 2*time.Minute)
 	options.RoundDuration = cmp.Or(options.RoundDuration, 30*time.Second)
 	r := &runner{options: options, lastBackups: map[string]string{}, faultRandom: rand.New(rand.NewPCG(options.Seed, 0))}
-	r.history.StartTime = time.Now()
+	r.history.StartTime, r.dropsAnySize = time.Now(), !options.IsFromVersion3
 	r.database = fmt.Sprintf("history_%d", r.history.StartTime.UnixMilli())
 	return r
 }
