@@ -36,7 +36,7 @@ func (e *Engine) BeginInsertWithCurrentColumns(ctx context.Context, session *Ses
 func (x *execution) beginInsert(ctx context.Context, statement *sql.Insert) (insert *ingest.Insert, err error) {
 	options := ingest.Options{
 		Columns: statement.Columns, Token: x.settings.InsertDeduplicationToken, FallbackToken: x.settings.InsertFallbackToken,
-		ShardID: x.settings.InsertShardID, Priority: x.settings.Priority, IsUnordered: statement.Select != nil,
+		ShardID: x.settings.InsertShardID, Priority: x.settings.Priority, IsUnordered: statement.Select != nil, HasUnorderedStates: statement.Select != nil,
 		MaxPartitionCount: x.settings.MaxPartitionsPerInsert, AllowsMaterialized: x.settings.InsertAllowsMaterialized, User: x.session.User.Name, Origin: x.session.Origin,
 		IsFallbackTokenUnused: x.settings.InsertIsFirstAttempt, SourceEndOffset: x.settings.InsertStreamSourceEnd, MustBeEmpty: x.settings.InsertStreamIsEmpty,
 		Stream: schema.StreamRange{Name: x.settings.InsertStream, OffsetRange: schema.OffsetRange{From: x.settings.InsertStreamFrom, To: x.settings.InsertStreamTo}},

@@ -57,6 +57,8 @@ type Function struct {
 	NewAccumulator func() Accumulator
 	// IsSetSize says that the state is an array, any part of which is a state too, and that the result is the count of its distinct elements.
 	IsSetSize bool
+	// sortStates, if not nil, puts the sets within states into one order. Their order otherwise follows that of threads and shards.
+	sortStates func(states column.Vector) column.Vector
 	// slideFrames, if not nil, replaces the accumulator for window frames that overlap much.
 	slideFrames     frameEvaluator
 	newStateBuilder func() StateBuilder // Optional.

@@ -126,7 +126,7 @@ func newDistinctFunction(resultType *column.Type, types []*column.Type, finish f
 		types[index] = RemoveLowCardinality(t)
 	}
 	stateType := column.ArrayOf(column.TupleOf(append(slices.Clone(types), column.UInt64)...))
-	return &Function{ResultType: resultType, StateType: stateType, NewAccumulator: func() Accumulator {
+	return &Function{ResultType: resultType, StateType: stateType, sortStates: sortArrays, NewAccumulator: func() Accumulator {
 		return &distinctValues{table: hashtable.New(append([]*column.Type{column.UInt32}, types...)), finish: finish}
 	}}
 }

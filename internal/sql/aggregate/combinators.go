@@ -16,7 +16,7 @@ func combine(resultType *column.Type, parts []*Function, finish func(results []c
 	for _, part := range parts {
 		stateType.Elements = append(stateType.Elements, part.StateType)
 	}
-	return &Function{ResultType: resultType, StateType: stateType, slideFrames: slideCombined(parts, finish), NewAccumulator: func() Accumulator {
+	return &Function{ResultType: resultType, StateType: stateType, sortStates: sortCombinedStates(parts), slideFrames: slideCombined(parts, finish), NewAccumulator: func() Accumulator {
 		accumulator := &combination{finish: finish}
 		for _, part := range parts {
 			accumulator.parts = append(accumulator.parts, part.NewAccumulator())
@@ -159,7 +159,7 @@ func filterRows(inner *Function, hasCondition bool) *Function {
 // wrapInput returns a function with the states and results of inner, whose rows pass through the result of wrap.
 func wrapInput(inner *Function, wrap func(Accumulator) Accumulator) *Function {
 	return &Function{
-		ResultType: inner.ResultType, StateType: inner.StateType, IsSetSize: inner.IsSetSize,
+		ResultType: inner.ResultType, StateType: inner.StateType, IsSetSize: inner.IsSetSize, sortStates: inner.sortStates,
 		NewAccumulator: func() Accumulator { return wrap(inner.NewAccumulator()) },
 	}
 }

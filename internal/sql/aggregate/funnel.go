@@ -61,7 +61,7 @@ func resolveFunnel(c call) (*Function, error) {
 		window: uint64(min(c.parameters[0], 1<<63)), stepCount: len(c.types) - 1,
 		stopsAtRepetition: slices.Contains(modes, 0), needsOrder: slices.Contains(modes, 1), needsIncreasingTime: slices.Contains(modes, 2),
 	}
-	return &Function{ResultType: column.UInt8, StateType: column.ArrayOf(column.TupleOf(column.UInt64, column.UInt8)), NewAccumulator: func() Accumulator {
+	return &Function{ResultType: column.UInt8, StateType: column.ArrayOf(column.TupleOf(column.UInt64, column.UInt8)), sortStates: sortArrays, NewAccumulator: func() Accumulator {
 		return &funnel{rules: rules}
 	}}, nil
 }

@@ -30,7 +30,7 @@ func resolveHyperLogLog(defaultPrecision uint8) func(call) (*Function, error) {
 			}
 			precision = uint8(parameter)
 		}
-		return &Function{ResultType: column.UInt64, StateType: column.String, NewAccumulator: func() Accumulator {
+		return &Function{ResultType: column.UInt64, StateType: column.String, sortStates: sortSketchHashes, NewAccumulator: func() Accumulator {
 			h := &hyperLogLogs{precision: precision}
 			h.algorithm = h
 			return h

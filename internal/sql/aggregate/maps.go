@@ -32,7 +32,7 @@ func resolveMap(innerName string) func(call) (*Function, error) {
 		if err != nil {
 			return nil, err
 		}
-		function := &Function{ResultType: column.MapOf(types[0], inner.ResultType), StateType: column.ArrayOf(column.TupleOf(types[0], inner.StateType))}
+		function := &Function{ResultType: column.MapOf(types[0], inner.ResultType), StateType: column.ArrayOf(column.TupleOf(types[0], inner.StateType)), sortStates: sortArrays}
 		if !isMap {
 			function.ResultType = column.TupleOf(column.ArrayOf(types[0]), column.ArrayOf(inner.ResultType))
 		}

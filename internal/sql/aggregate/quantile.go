@@ -97,6 +97,7 @@ func resolveQuantile(method quantileMethod, isArray bool) func(call) (*Function,
 		function := &Function{
 			ResultType:     options.valueType,
 			StateType:      column.TupleOf(column.UInt8, column.ArrayOf(getStorageType(t))),
+			sortStates:     sortArrays,
 			NewAccumulator: func() Accumulator { return sampleAccumulators.get(t)(options) },
 		}
 		if method.newSketches != nil {

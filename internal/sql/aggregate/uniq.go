@@ -19,7 +19,7 @@ const maximumHashCapacity = maximumSampledHashes * 3 / 2
 
 func resolveUniq(call) (*Function, error) {
 	stateType := column.TupleOf(column.UInt64, column.ArrayOf(column.UInt64))
-	return &Function{ResultType: column.UInt64, StateType: stateType, NewAccumulator: func() Accumulator { return &hashSamples{} },
+	return &Function{ResultType: column.UInt64, StateType: stateType, sortStates: sortArrays, NewAccumulator: func() Accumulator { return &hashSamples{} },
 		newStateBuilder: func() StateBuilder { return &hashLog{buildStates: buildSampleStates} }}, nil
 }
 

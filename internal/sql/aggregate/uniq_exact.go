@@ -25,11 +25,11 @@ const (
 // resolveUniqExact counts a value of up to 64 bits by a bijective hash, and any other by a 128-bit hash.
 func resolveUniqExact(c call) (*Function, error) {
 	if hashtable.IsInjective(c.types) {
-		return &Function{ResultType: column.UInt64, StateType: column.ArrayOf(column.UInt64), IsSetSize: true, NewAccumulator: func() Accumulator {
+		return &Function{ResultType: column.UInt64, StateType: column.ArrayOf(column.UInt64), IsSetSize: true, sortStates: sortArrays, NewAccumulator: func() Accumulator {
 			return &exactSets[uint64]{hashRows: new(hashtable.Hasher).HashRows}
 		}}, nil
 	}
-	return &Function{ResultType: column.UInt64, StateType: column.ArrayOf(column.UUID), IsSetSize: true, NewAccumulator: func() Accumulator {
+	return &Function{ResultType: column.UInt64, StateType: column.ArrayOf(column.UUID), IsSetSize: true, sortStates: sortArrays, NewAccumulator: func() Accumulator {
 		low, high := hashtable.Hasher{}, hashtable.Hasher{Seed: 0x6a09e667f3bcc909}
 		var hashes []column.Int128
 		return &exactSets[column.Int128]{hashRows: func(arguments []column.Vector, rowCount int) []column.Int128 {

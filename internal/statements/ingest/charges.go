@@ -102,7 +102,9 @@ func (a *Admission) updateMemory() error {
 	if a.isRelayed {
 		usedBytes = readerOverheadBytes + a.receivedBytes + a.expandedBytes + a.decodedBytes
 	}
-	if usedBytes > readerOverheadBytes+maxLiveInsertBytes*expansionFactor || a.isRelayed && usedBytes > a.lane.relayMemory.capacity {
+	// Only the limit of the bulk lane is final, so an insert moves there before it exceeds that of the live lane by itself.
+	if usedBytes > readerOverheadBytes+maxLiveInsertBytes*expansionFactor || a.isRelayed && usedBytes > a.lane.relayMemory.capacity ||
+		usedBytes+a.windowBytes > 2*a.lane.memory.capacity {
 		a.moveToBulkLane()
 	}
 	usedBytes += a.windowBytes

@@ -42,6 +42,8 @@ type Options struct {
 	AllowsMaterialized bool
 	// IsUnordered says that a retry can have the rows in another order. No batch may then omit a value.
 	IsUnordered bool
+	// HasUnorderedStates, with IsUnordered, says that so can the elements of the sets in its aggregate states.
+	HasUnorderedStates bool
 	// SourceQuery is the query of INSERT ... SELECT with its parameters, or empty.
 	SourceQuery string
 	// Sink, if not nil, takes the rows in place of a shard.
@@ -124,7 +126,7 @@ func (s *Service) Begin(ctx context.Context, table *schema.Table, options Option
 	insert.layout = tableLayout
 	insert.input = insertid.Input{
 		Table: table, Kind: selectKind(table, options), Columns: options.Columns, Token: options.Token, FallbackToken: options.FallbackToken,
-		AllowsMaterialized: options.AllowsMaterialized, IsUnordered: options.IsUnordered,
+		AllowsMaterialized: options.AllowsMaterialized, IsUnordered: options.IsUnordered, HasUnorderedStates: options.HasUnorderedStates,
 	}
 	if err := insert.resolveColumns(); err != nil {
 		return nil, err

@@ -37,7 +37,7 @@ func (a *Assignment) AddRows(input *Input, tableLayout *layout.Layout, partition
 		if !input.IsUnordered {
 			a.orderedSum += hashOrderedRows(partition, a.rowCount, rowCount)
 		} else if a.readsVolatileDefault { // Every batch omits the same columns.
-			a.hashUnorderedRows(input.Table, partition, supplied.Vectors, rowCount)
+			a.hashUnorderedRows(input.Table, partition, input.sortStates(supplied.Vectors), rowCount)
 		}
 	}
 	a.rowCount += uint64(rowCount)

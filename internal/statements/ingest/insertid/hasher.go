@@ -71,7 +71,7 @@ func (h *Hasher) AddBatch(batch *format.Batch, supplied SuppliedColumns) {
 func (h *Hasher) addValues(values *valueHasher, batch *format.Batch, supplied SuppliedColumns) {
 	columns := h.input.Table.Columns
 	if values.unordered != nil {
-		values.unordered.addRows(columns, supplied.Vectors, batch.Block.RowCount)
+		values.unordered.addRows(columns, h.input.sortStates(supplied.Vectors), batch.Block.RowCount)
 		return
 	}
 	for fieldIndex, field := range batch.Fields {

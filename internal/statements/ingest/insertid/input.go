@@ -39,6 +39,7 @@ type Input struct {
 	Columns                         []string
 	Token, FallbackToken            string
 	AllowsMaterialized, IsUnordered bool
+	HasUnorderedStates              bool
 
 	// HasSkippedField and HasDroppedField say that the input has a field which the table never had, or no longer has.
 	HasSkippedField, HasDroppedField bool

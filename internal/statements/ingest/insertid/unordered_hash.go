@@ -5,11 +5,13 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql/aggregate"
 	"lodestone.example/lodestone.git/internal/sql/cast"
 )
 
@@ -58,6 +60,22 @@ func listValueForms(c *schema.Column, vector column.Vector) []valueForm {
 		values, hasOtherValue := cast.Narrow(vector, c.Type, hashed.Type)
 		return valueForm{hashed.ID, values, hasOtherValue}
 	})
+}
+
+// sortStates returns supplied, which is parallel to the table's columns, in the form in which it is hashed.
+func (i *Input) sortStates(supplied []column.Vector) []column.Vector {
+	if !i.HasUnorderedStates {
+		return supplied
+	}
+	supplied = slices.Clone(supplied)
+	for index, vector := range supplied {
+		if t := i.Table.Columns[index].Type; vector != nil && t.State != nil {
+			if sorted, err := aggregate.SortStates(vector, t); err == nil { // The insert refuses an invalid state.
+				supplied[index] = sorted
+			}
+		}
+	}
+	return supplied
 }
 
 // addRows adds a batch. supplied is parallel to columns, and nil for those without values.
