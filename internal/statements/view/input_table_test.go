@@ -86,3 +86,22 @@ func TestPrintedViewCanBeCreatedAgain(t *testing.T) {
 		}
 	}
 }
+
+// No record of version 4 says which of two Null tables has sent a stream, so their views cannot be given separate ones later.
+func TestExpectedFailureNullTablesOfVersion4ShareStreams(t *testing.T) {
+	c := newTestCatalog(t)
+	c.formatVersion = clusterformat.Version4
+	c.mustExecute("CREATE TABLE target (a UInt8) ORDER BY a")
+	getStoredName := func(source string) string {
+		return c.state.ListStreamNamespaces(c.getTable(source))[0].GetStoredName("stream")
+	}
+	for _, source := range []string{"first", "second", "later"} {
+		if source == "later" {
+			c.formatVersion = clusterformat.Version5
+		}
+		c.mustExecute("CREATE TABLE "+source+" (a UInt8) ENGINE = Null", "CREATE MATERIALIZED VIEW "+source+"_view TO target AS SELECT a FROM "+source)
+	}
+	if first := getStoredName("first"); getStoredName("second") != first || getStoredName("later") == first {
+		t.Errorf("the stored names are %q, %q and %q, expected only the last to differ", first, getStoredName("second"), getStoredName("later"))
+	}
+}
