@@ -56,7 +56,7 @@ func (r *runner) checkQueueing(ctx context.Context, random *rand.Rand, target *n
 // checkQueueOfLastShard stops that shard, so that every run has queued inserts, and a conflict that only the stopped home could detect.
 func (c *localCluster) checkQueueOfLastShard(ctx context.Context) error {
 	r, home := c.runner, c.Nodes[len(c.Nodes)-1].Shard
-	if home == 1 {
+	if home == 1 || r.queueTables == nil {
 		return nil
 	}
 	// The generator of the faults is not used, so a seed keeps its schedule.

@@ -162,8 +162,12 @@ func (r *runner) createTables(ctx context.Context) error {
 		created.newestPartition.Store(permanentPartitionCount + 1)
 		r.tables = append(r.tables, created)
 		text := "CREATE TABLE IF NOT EXISTS " + created.name + " " + tableDefinition
-		if index != unqueuedTableIndex && r.upgrade == nil { // The previous release can lack the setting.
+		switch {
+		case r.options.IsFromVersion3: // That release lacks the setting.
+		case index != unqueuedTableIndex:
 			text, r.queueTables = text+queueClause, append(r.queueTables, created.name)
+		case r.upgrade != nil: // A node of v0.4 queues by default.
+			text += " SETTINGS insert_queue = 0"
 		}
 		statements = append(statements, text)
 	}

@@ -58,7 +58,7 @@ func TestRollingUpgradeKeepsPromises(t *testing.T) {
 	})
 	t.Run("from v0.4", func(t *testing.T) {
 		counts := checkRollingUpgrade(t, Options{PreviousBinary: clustertest.GetVersion4Binary(t)})
-		for _, event := range []string{"final: offsets", "final: Kafka batches", "final: view batches", "final: deleted rows"} {
+		for _, event := range []string{"insert: marked queued", "final: offsets", "final: Kafka batches", "final: view batches", "final: deleted rows"} {
 			if counts[event] == 0 {
 				t.Errorf("the run has no event %q", event)
 			}

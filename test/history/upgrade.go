@@ -43,6 +43,7 @@ func (u *upgrade) runUpgrade(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
 		u.installBinary(u.currentBinary, slices.Concat(u.listCoordinators(), mixed)),
 		u.requireOutput("runs the earlier release", "upgrade", "finalize"),
+		u.checkQueueOfLastShard,
 		u.wipeAndRecover,
 		u.injectRandomFaults,
 		u.installBinary(u.currentBinary, all),

@@ -140,6 +140,8 @@ func TestClusterFileWithoutShardIsReported(t *testing.T) {
 	old.Nodes = old.Nodes[:3]
 	_, err = old.Save()
 	outdated := f.Nodes[0]
+	// A FREEZE of one node then needs the other shards, which can have queued its inserts.
+	outdated.MustExecuteWithRetries(t, client.Request{Query: "ALTER TABLE " + table + " MODIFY SETTING insert_queue = 1"})
 	f.Nodes[1].MustExecuteWithRetries(t, client.Request{Query: "INSERT INTO " + table + " SETTINGS insert_shard_id = 1 VALUES ('2027-03-01', 1000)"})
 	outdated.MustExecuteWithRetries(t, client.Request{Query: "ALTER TABLE " + table + " FREEZE WITH NAME 'local'"})
 	outdated.Command[slices.Index(outdated.Command, f.ConfigPath)] = oldPath
