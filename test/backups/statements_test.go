@@ -26,6 +26,7 @@ func TestStatementsOnThreeShards(t *testing.T) {
 	f.runSubtest("deletes", testDeletedRowsNeverReturn)
 	f.runSubtest("records", func(f *fixture) { testDeletesThatCannotBeApplied(f, otherDirectory) })
 	f.runSubtest("views", testDatabaseWithViews)
+	f.runSubtest("tokens", testRenamedViewKeepsTokens)
 	f.runSubtest("changed", testChangedTableIsRestored)
 	f.runSubtest("erasure", testDeletesOfViews)
 	f.runSubtest("live", testDeletesAfterBackupOfLiveViews)
