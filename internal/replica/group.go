@@ -63,25 +63,24 @@ type group struct {
 	mutex   sync.Mutex
 	machine *replication.Group
 	// changed is closed after the next events.
-	changed            chan struct{}
-	table              *schema.Table // Nil before the first schema is logged.
-	layout             TableLayout
-	definitionError    error                       // Why table is nil although a schema is logged.
-	definition         []byte                      // From which table was decoded.
-	waitForSchemaSync  func(context.Context) error // Returns once definition survives a crash.
-	replies            map[uint64]chan replication.Reply
-	lastRequestID      uint64
-	stopWatch          context.CancelFunc
-	inSyncAt           time.Time
-	commands           []*replication.RestoreCommand
-	lastRestore        *epochRestore
-	activities         activities
-	repairBackoff      repairBackoff
-	isProbingReplicas  bool
-	lastCheckedVersion uint64 // Of reportUnloggedDefinition.
-	preloadedIndex     uint64
-	lastSnapshot       snapshotHints
-	blockSenders       []*blockSender // Those that follow the applied records.
+	changed           chan struct{}
+	table             *schema.Table // Nil before the first schema is logged.
+	layout            TableLayout
+	definitionError   error                       // Why table is nil although a schema is logged.
+	definition        []byte                      // From which table was decoded.
+	waitForSchemaSync func(context.Context) error // Returns once definition survives a crash.
+	replies           map[uint64]chan replication.Reply
+	lastRequestID     uint64
+	stopWatch         context.CancelFunc
+	inSyncAt          time.Time
+	commands          []*replication.RestoreCommand
+	lastRestore       *epochRestore
+	activities        activities
+	repairBackoff     repairBackoff
+	isProbingReplicas bool
+	preloadedIndex    uint64
+	lastSnapshot      snapshotHints
+	blockSenders      []*blockSender // Those that follow the applied records.
 
 	downloads       suspendedDownloads // It has its own mutex.
 	readConfirmer   readConfirmer      // So has this.

@@ -38,7 +38,6 @@ func (h *Host) runRetention(ctx context.Context) {
 			sweptAt, firstByte = time.Now(), firstByte+1
 		}
 		for _, g := range *h.groups.Load() {
-			g.reportUnloggedDefinition()
 			err := errors.Join(g.expireParts(ctx))
 			g.workFailures.record(partExpiryWork, err)
 			if isSweepDue {

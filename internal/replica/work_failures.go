@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -72,19 +71,4 @@ func (g *group) listWorkFailures() []shard.WorkFailure {
 		})
 	}
 	return listed
-}
-
-var definitionWork = Work{Effect: "reads and inserts can fail, because the shard does not log the table's DDL", Action: "Report it with the log of this node, and see docs/known-issues.md."}
-
-// reportUnloggedDefinition is called periodically. An attempt has failed if the leader is behind its catalog, and has logged no DDL since the last call.
-func (g *group) reportUnloggedDefinition() {
-	var err error
-	g.readState(func() {
-		status, catalog, version := g.machine.GetStatus(), g.machine.GetTable(), g.machine.Manifest().Version
-		if status.IsLeader && status.Reason == "" && catalog != nil && catalog.Version > version && version == g.lastCheckedVersion {
-			err = fmt.Errorf("it is at version %d, and the definition of version %d has %d bytes", version, catalog.Version, len(catalog.Definition))
-		}
-		g.lastCheckedVersion = version
-	})
-	g.workFailures.record(definitionWork, err)
 }

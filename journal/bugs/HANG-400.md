@@ -9,7 +9,7 @@
 **Fix.** An expiry of one partition records only that one. A delete or an expiry is refused if the definition would exceed 800 KiB.
 The definition for the log also omits the other partitions from the expiries that v0.4 has recorded, which repairs that case.
 
-**Not repaired.** If expiries of the *whole* table exceed the entry, as two with 15,000 detached partitions did, the table stays blocked. The status now reports it.
+**Not repaired.** If expiries of the *whole* table exceed the entry, as two with 15,000 detached partitions did, the table stays blocked. The status is `CRITICAL` after the upgrade, and stale reads return the rows.
 Omitting those versions would expire detached rows on a replica of v0.4.
 
 **Cost.** A table with over about 20,000 detached partitions has no expiry of all partitions. **Test.** `TestUnfinishedExpiriesFitOneLogEntry`.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/deletion"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
@@ -81,4 +82,17 @@ func TestEnumOfReplacingTableKeepsItsOrder(t *testing.T) {
 	c := newTestCatalog(t, "CREATE TABLE t (id UInt8, version UInt8, levels Array(Enum8('b' = 1, 'a' = 2))) ENGINE = ReplacingMergeTree(version) ORDER BY id",
 		"ALTER TABLE t MODIFY COLUMN levels Array(Enum8('b' = 1, 'a' = 2, 'c' = 3))")
 	require.Contains(t, fmt.Sprint(c.execute(t, "ALTER TABLE t MODIFY COLUMN levels Array(String)")), "among equal versions")
+}
+
+// It is correct to give the shard a definition that fits. The test requires the size of the known issue.
+func TestExpectedFailureExpiriesOfFormat4ExceedLogEntry(t *testing.T) {
+	table, versions := findDefinition(newTestCatalog(t, expiringTable), "t"), schema.DetachVersions{}
+	for index := range uint64(15_000) {
+		versions[fmt.Sprintf("%032x", index)] = index + 1
+	}
+	expiry := schema.Delete{Expiry: &schema.Expiry{DetachVersions: versions}}
+	table.Definition.Deletes.Pending = []schema.Delete{expiry, expiry}
+	if sizeBytes := len(table.BuildGroupTable(1).Definition); sizeBytes <= 1<<20 {
+		t.Errorf("the definition for the log has only %d bytes: remove the known issue", sizeBytes)
+	}
 }
