@@ -9,6 +9,15 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
+// startFixtureWithUsers returns one shard whose replicas all have the users 1 and 2.
+func startFixtureWithUsers(t *testing.T) *fixture {
+	f := startFixture(t, 1)
+	f.save("a", 1, 2)
+	f.expectUsers("[1,2]")
+	f.waitForCommand("status", 0, "HEALTHY")
+	return f
+}
+
 // mergeUnderForcedCatalog gives up what only holder knows, and merges the user 3 into the parts of survivor. holder is then started.
 func (f *fixture) mergeUnderForcedCatalog(holder, erased, survivor *clustertest.Node) {
 	holder.Kill()
@@ -24,11 +33,8 @@ func (f *fixture) mergeUnderForcedCatalog(holder, erased, survivor *clustertest.
 
 func TestReinstatedDeleteReachesMergedParts(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, 1)
+	f := startFixtureWithUsers(t)
 	holder, erased, survivor := f.Nodes[0], f.Nodes[1], f.Nodes[2]
-	f.save("a", 1, 2)
-	f.expectUsers("[1,2]")
-	f.waitForCommand("status", 0, "HEALTHY")
 	survivor.Kill()
 	f.erase(1, 1)
 	f.mergeUnderForcedCatalog(holder, erased, survivor)
@@ -40,11 +46,8 @@ func TestReinstatedDeleteReachesMergedParts(t *testing.T) {
 // The delete has finished, so its condition is erased. It is correct that the table lacks its rows, or refuses reads.
 func TestExpectedFailureReinstatedFinishedDeleteSkipsMergedParts(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, 1)
+	f := startFixtureWithUsers(t)
 	holder, erased, survivor := f.Nodes[0], f.Nodes[1], f.Nodes[2]
-	f.save("a", 1, 2)
-	f.expectUsers("[1,2]")
-	f.waitForCommand("status", 0, "HEALTHY")
 	restoreDisk := f.copyDisk(survivor)
 	f.erase(1, 2)
 	restoreDisk()
@@ -59,9 +62,7 @@ func TestExpectedFailureReinstatedFinishedDeleteSkipsMergedParts(t *testing.T) {
 // The forced catalog has the delete as unfinished, and no node has its condition any more.
 func TestAbandonedEndOfDeleteKeepsTableReadable(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, 1)
-	f.save("a", 1, 2)
-	f.expectUsers("[1,2]")
+	f := startFixtureWithUsers(t)
 	f.Nodes[2].Kill()
 	f.erase(1, 1)
 	earlierLog, err := os.ReadFile(filepath.Join(f.node.DataDirectory, "catalog.log"))
