@@ -19,6 +19,7 @@ import (
 	"lodestone.example/lodestone.git/internal/config/auth"
 	"lodestone.example/lodestone.git/internal/config/coordinator"
 	"lodestone.example/lodestone.git/internal/foundation/clientconn"
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -252,10 +253,14 @@ func (n *node) assembleServices(budget memoryBudget) error {
 		return nil
 	}
 	shards.SetTableFinder(findTable)
+	var statements *engine.Engine // Set before the first insert.
 	inserts, err := ingest.New(ingest.Config{NodeName: n.Name, Shard: n.own.Shard, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards, Streams: shards,
 		ReadShardSize: shards.ReadSize, LookUpFormerHomes: shards.LookUpFormerHomes, QueueShards: shards, CheckHead: n.host.CheckHead,
 		FormatVersion: n.host.GetFormatVersion, FindTable: findTable, Catalog: tables, MayHaveOlderInserts: n.host.MayHaveOlderInserts(), ApplyDiskReserve: n.host.ApplyDiskReserve,
-		SpillDirectory: filepath.Join(n.DataDirectory, "tmp", "ingest"), CheckViews: view.CheckRows, MemoryBytes: budget.ingestBytes})
+		SpillDirectory: filepath.Join(n.DataDirectory, "tmp", "ingest"), CheckViews: view.CheckRows, MemoryBytes: budget.ingestBytes,
+		CheckRestoredDeletes: func(ctx context.Context, table *schema.Table, rows *column.Block) error {
+			return statements.CheckRestoredDeletes(ctx, table, rows)
+		}})
 	if err != nil {
 		return err
 	}
@@ -278,7 +283,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	if err != nil {
 		return err
 	}
-	statements := engine.New(engine.Config{BackupDestinations: backupDestinations, QueryLog: queryLog, Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory,
+	statements = engine.New(engine.Config{BackupDestinations: backupDestinations, QueryLog: queryLog, Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Ingest: inserts, Streams: streamService,
 		Projections: n.startProjections(tables, partCache, budget),
 		Logger:      n.Logger, QueryMemoryLimitBytes: budget.queryBytes, QueryDisk: queryDisk})

@@ -11,6 +11,18 @@ import (
 // ForgetBackupDestination is ALTER TABLE t FORGET BACKUP DESTINATION 'name'. ClickHouse has no such command.
 const ForgetBackupDestination AlterKind = "FORGET BACKUP DESTINATION"
 
+// The commands for the deletes that have followed the backup of a restored table. ClickHouse has none of them.
+const (
+	SuspendRestoredDeletes AlterKind = "SUSPEND RESTORED DELETES"
+	RepeatRestoredDeletes  AlterKind = "REPEAT RESTORED DELETES"
+	ForgetRestoredDeletes  AlterKind = "FORGET RESTORED DELETES"
+)
+
+// IsForRestoredDeletes reports whether k is one of those commands.
+func (k AlterKind) IsForRestoredDeletes() bool {
+	return k == SuspendRestoredDeletes || k == RepeatRestoredDeletes || k == ForgetRestoredDeletes
+}
+
 // Backup is BACKUP or RESTORE.
 type Backup struct {
 	Options

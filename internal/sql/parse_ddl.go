@@ -241,7 +241,7 @@ func (p *parser) parseAlterCommand() AlterCommand {
 	command := AlterCommand{Kind: acceptAny(p, AddColumn, DropColumn, CommentColumn, ModifyTTL, RemoveTTL, ModifyComment,
 		DropPartition, DetachPartition, AttachPartition, Freeze, Unfreeze, AttachBackup, ModifyQuery, AddProjection, DropProjection, MaterializeProjection,
 		AddShards, MoveStream, SkipStream, ResumeStreams, ForgetBackupDestination, RenameColumn, ModifyColumn, ModifySetting, ResetSetting, ReplacePartition,
-		AddIndex, DropIndex, MaterializeIndex, ModifySampleBy, RemoveSampleBy)}
+		AddIndex, DropIndex, MaterializeIndex, ModifySampleBy, RemoveSampleBy, SuspendRestoredDeletes, RepeatRestoredDeletes, ForgetRestoredDeletes)}
 	switch command.Kind {
 	case AddIndex, DropIndex, MaterializeIndex:
 		p.parseIndexCommand(&command)
@@ -267,7 +267,7 @@ func (p *parser) parseAlterCommand() AlterCommand {
 		}
 	case ModifyTTL:
 		command.TTL = p.parseTTL()
-	case RemoveTTL, RemoveSampleBy, ResumeStreams:
+	case RemoveTTL, RemoveSampleBy, ResumeStreams, SuspendRestoredDeletes, RepeatRestoredDeletes, ForgetRestoredDeletes:
 	case AddShards:
 		p.parseShardCount(&command)
 	case MoveStream, SkipStream:

@@ -164,6 +164,7 @@ func testDeletedRowsNeverReturn(f *fixture) {
 	f.requireDigest("deletes.original", original)
 
 	// A delete spares the rows that follow it, also in a later backup of the same lineage.
+	f.runStatements("ALTER TABLE deletes.t FORGET RESTORED DELETES")
 	f.insertBatches("deletes.t", 6, 8)
 	f.runStatements("BACKUP TABLE deletes.t TO File('later')", "RESTORE TABLE deletes.t AS deletes.later FROM File('later')")
 	f.requireDigest("deletes.later", f.readDigest("deletes.t"))

@@ -44,6 +44,7 @@ func testDeletesAfterBackupOfLiveViews(f *fixture) {
 	f.requireDigest("live2.t", f.readDigest("(SELECT * FROM live3.t WHERE day != 1)"))
 
 	// The views count a later insert, and no restored one again. A later delete covers the rows that the restore has derived.
+	f.runStatements("ALTER TABLE live2.t FORGET RESTORED DELETES", "ALTER TABLE live2.users FORGET RESTORED DELETES")
 	for _, table := range []string{"live2.t", "live3.t"} {
 		f.insertBatches(table, 0, 3)
 		f.insertBatches(table, 900_000, 900_001)

@@ -10,14 +10,20 @@ import (
 	"lodestone.example/lodestone.git/internal/node/server/admin"
 )
 
-// startKafkaView creates the view ads.messages over a topic of two partitions, and waits until one is current and the other paused.
-func (f *fixture) startKafkaView() {
+// startBroker returns a broker with the topic messages of two partitions. The caller closes the producer.
+func (f *fixture) startBroker() (*kafkaload.Broker, *kafkaload.Producer) {
 	broker, err := kafkaload.StartBroker()
 	require.NoError(f.t, err)
 	f.t.Cleanup(broker.Close)
 	require.NoError(f.t, broker.CreateTopic("messages", 2, nil))
 	producer, err := kafkaload.NewProducer(broker.ListenAddrs(), "messages")
 	require.NoError(f.t, err)
+	return broker, producer
+}
+
+// startKafkaView creates the view ads.messages over a topic of two partitions, and waits until one is current and the other paused.
+func (f *fixture) startKafkaView() {
+	broker, producer := f.startBroker()
 	defer producer.Close()
 	require.NoError(f.t, producer.Send(f.t.Context(), 1, kafkaload.Plain, []byte("<img src=x>")))
 	for _, statement := range []string{

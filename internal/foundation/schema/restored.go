@@ -1,11 +1,56 @@
 package schema
 
+import "slices"
+
 // Restored is the origin of a table that RESTORE has created. It needs cluster format version 4.
 type Restored struct {
 	// LineageUUID is the UUID of the first table from which this one descends through backups.
 	LineageUUID string `json:"lineage_uuid"`
 	// Version is that of the backup. The restored inserts keep their versions, and the table begins above it.
 	Version uint64 `json:"version"`
+	// Deletes has the DELETE statements that have followed the backup. It and DeleteState need cluster format version 5.
+	Deletes     []RestoredDeletes   `json:"deletes,omitempty"`
+	DeleteState RestoredDeleteState `json:"delete_state,omitempty"`
+}
+
+// RestoredDeletes names the records of the deletes of one table and cluster. Their conditions stay in the backup destination.
+//
+// A restore applies them to the rows of the backup. They can also have removed rows of later inserts, which loaders send again, and the
+// table cannot tell such an insert from a new one. So it stores no matching row until the operator has decided.
+type RestoredDeletes struct {
+	Destination string     `json:"destination"`
+	TableUUID   string     `json:"table_uuid"`
+	ClusterID   string     `json:"cluster_id,omitempty"`
+	Versions    []uint64   `json:"versions"`
+	ColumnIDs   []ColumnID `json:"column_ids,omitempty"` // The columns that their conditions read.
+}
+
+// RestoredDeleteState says how a table treats the inserted rows that match its RestoredDeletes.
+type RestoredDeleteState string
+
+// The states.
+const (
+	DeletesEnforced  RestoredDeleteState = ""          // Such an insert is refused, unless it is a duplicate.
+	DeletesSuspended RestoredDeleteState = "suspended" // It is stored, and the deletes are still to be repeated.
+	DeletesEnded     RestoredDeleteState = "ended"     // They have been repeated or forgotten.
+)
+
+// ListOpenDeletes returns the RestoredDeletes that have not ended.
+func (t *Table) ListOpenDeletes() []RestoredDeletes {
+	if t.Restored == nil || t.Restored.DeleteState == DeletesEnded {
+		return nil
+	}
+	return t.Restored.Deletes
+}
+
+// EnforcesRestoredDeletes reports whether t, which can be nil, refuses the rows that match its RestoredDeletes.
+func (t *Table) EnforcesRestoredDeletes() bool {
+	return t != nil && len(t.ListOpenDeletes()) > 0 && t.Restored.DeleteState == DeletesEnforced
+}
+
+// HasApplied reports whether the restore has applied the delete at version of the table with tableUUID.
+func (r *Restored) HasApplied(tableUUID string, version uint64) bool {
+	return slices.ContainsFunc(r.Deletes, func(d RestoredDeletes) bool { return d.TableUUID == tableUUID && slices.Contains(d.Versions, version) })
 }
 
 // GetLineageUUID returns the UUID that the table shares with all tables that are restored from it.

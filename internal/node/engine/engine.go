@@ -211,6 +211,9 @@ func (x *execution) execute(ctx context.Context, statement sql.Statement) error 
 		if len(node.Commands) == 1 && node.Commands[0].Kind == sql.ForgetBackupDestination {
 			return x.forgetBackupDestination(ctx, node)
 		}
+		if len(node.Commands) == 1 && node.Commands[0].Kind.IsForRestoredDeletes() {
+			return x.alterRestoredDeletes(ctx, node)
+		}
 		if len(node.Commands) == 1 && node.Commands[0].Kind == sql.ReplacePartition {
 			return x.replacePartition(ctx, node)
 		}

@@ -48,6 +48,9 @@ func (x *execution) beginInsert(ctx context.Context, statement *sql.Insert) (ins
 			return state.Resolve(x.qualify(statement.Table))
 		},
 	}
+	if options.IsCounted = x.settings.InsertViewMode == "skip"; options.IsCounted && statement.Select == nil {
+		return nil, errcode.New(errcode.BadArguments, "insert_view_mode = 'skip' is only for INSERT ... SELECT; load the rows into another table, and copy them from there")
+	}
 	if statement.Select != nil {
 		source := *statement.Select
 		source.Settings = nil
@@ -57,6 +60,8 @@ func (x *execution) beginInsert(ctx context.Context, statement *sql.Insert) (ins
 		switch input, err := x.findInput(ctx, statement.Table); {
 		case err != nil:
 			return false, err
+		case input != nil && options.IsCounted:
+			return true, errcode.New(errcode.BadArguments, "table %s stores no rows, so an insert with insert_view_mode = 'skip' would have no effect", x.qualify(statement.Table))
 		case input != nil:
 			insert, err = input.BeginInsert(ctx, options)
 			return true, err
@@ -112,7 +117,8 @@ func (x *execution) insertSelect(ctx context.Context, statement *sql.Insert) err
 	source := *statement.Select
 	source.Settings = append(slices.Clip(source.Settings),
 		sql.Setting{Name: "select_sequential_consistency", Value: "1"}, sql.Setting{Name: "skip_unavailable_shards", Value: "0"})
-	if err := x.runQuery(ctx, &source, &insertWriter{insert: insert}); err != nil {
+	writer := &insertWriter{insert: insert, checkSources: func() error { return x.checkCopy(statement) }}
+	if err := x.runQuery(ctx, &source, writer); err != nil {
 		insert.ReportSourceFailure(ctx, err)
 		return err
 	}
@@ -126,9 +132,16 @@ func (x *execution) insertSelect(ctx context.Context, statement *sql.Insert) err
 type insertWriter struct {
 	insert *ingest.Insert
 	fields []column.Field // The names of the insert with the types of the query.
+	// checkSources, if not nil, is called once the query is planned.
+	checkSources func() error
 }
 
 func (w *insertWriter) WriteHeader(fields []column.Field) error {
+	if w.checkSources != nil {
+		if err := w.checkSources(); err != nil {
+			return err
+		}
+	}
 	w.fields = slices.Clone(w.insert.Fields())
 	if len(fields) != len(w.fields) {
 		return w.insert.ExplainInputError(errcode.New(errcode.NumberOfColumnsDoesntMatch,

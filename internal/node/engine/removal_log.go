@@ -35,7 +35,7 @@ func (x *execution) logRemovals(statement sql.Statement, err error) {
 			switch command.Kind {
 			case sql.DropPartition, sql.DetachPartition, sql.ReplacePartition:
 				logRemoval(string(command.Kind), "table", qualifyName(node.Table), "partition", formatPartition(command.Partition))
-			case sql.DeleteRows: // The log must not keep the values of the condition.
+			case sql.DeleteRows, sql.RepeatRestoredDeletes: // The log must not keep the values of the condition.
 				logRemoval(string(command.Kind), "table", qualifyName(node.Table))
 			case sql.DropColumn:
 				logRemoval(string(command.Kind), "table", qualifyName(node.Table), "column", command.Column.Name)

@@ -33,6 +33,7 @@ type Settings struct {
 	DeduplicateInsertSelect                                 string
 	AsyncInsert                                             bool
 	AsyncInsertDeduplicate                                  bool
+	InsertViewMode                                          string
 	InsertAllowsMaterialized                                bool
 	MaxPartitionsPerInsert                                  uint64
 	InsertShardID                                           int // From 1. 0 routes by block ID.

@@ -43,8 +43,8 @@ func (s *deleteSearch) refuse(cause error) error {
 		"use SETTINGS allow_deleted_rows = 1, and then repeat the DELETE statements since the backup", name, cause)
 }
 
-// listAppliedDeletes returns the keys of the deletes that a restore of table applies. It fails unless it can apply all that have followed the backup.
-func (r *statementRun) listAppliedDeletes(ctx context.Context, stored *root, table *tableBackup, probes []destinationProbe) (keys []string, _ error) {
+// listAppliedDeletes returns the deletes that a restore of table applies, without their conditions. It fails unless it can apply all that have followed the backup.
+func (r *statementRun) listAppliedDeletes(ctx context.Context, stored *root, table *tableBackup, probes []destinationProbe) (applied []*deleteRecord, _ error) {
 	s := &deleteSearch{statementRun: r, root: stored, table: table}
 	s.Restore = rules.Restore{Horizon: table.Horizon, ClusterID: r.getClusterID(), OwnDeletes: map[rules.DeleteID]bool{}, ChosenClusterIDs: r.DeletingClusterIDs}
 	// The evidence precedes the listing, so that a concurrent DELETE does not seem lost.
@@ -68,9 +68,9 @@ func (r *statementRun) listAppliedDeletes(ctx context.Context, stored *root, tab
 		if err := s.records[index].checkColumns(table.Record.Definition); err != nil {
 			return nil, s.refuse(err)
 		}
-		keys = append(keys, getDeleteKey(table.Record.Definition, s.Recorded[index]))
+		applied = append(applied, s.records[index])
 	}
-	return keys, nil
+	return applied, nil
 }
 
 // checkChosenClusters follows listAppliedDeletes for all tables. A misspelled ID would return the rows that its cluster has deleted.

@@ -33,6 +33,8 @@ type restoredTable struct {
 	stagingName  sql.TableName
 	partitionIDs []string
 	deleteKeys   []string
+	// deletes has those of deleteKeys, and those that had not ended in the backed-up table.
+	deletes []schema.RestoredDeletes
 	// hasViews says that a view of the statement reads the table. See transferRequest for isUnarchivedOnly.
 	hasViews, isUnarchivedOnly bool
 	// derived, if not nil, has further rows of the views that write to the table.
@@ -131,7 +133,7 @@ func (r *statementRun) planRestore(ctx context.Context, stored *root) (publicati
 			if err := r.planTable(ctx, stored, restored); err != nil {
 				return nil, nil, err
 			}
-			object.StagingName, tables = restored.stagingName, append(tables, restored)
+			object.StagingName, object.Deletes, tables = restored.stagingName, restored.deletes, append(tables, restored)
 			statements = append(statements, &ddl.StageRestore{Name: restored.stagingName, Source: table.record})
 		}
 		publication.Objects = append(publication.Objects, object)
@@ -149,7 +151,7 @@ func (r *statementRun) planRestore(ctx context.Context, stored *root) (publicati
 }
 
 // planTable also gives the record of table the destinations in which the new table records its deletes.
-func (r *statementRun) planTable(ctx context.Context, stored *root, table *restoredTable) (err error) {
+func (r *statementRun) planTable(ctx context.Context, stored *root, table *restoredTable) error {
 	record := table.Record
 	for _, id := range table.partitionIDs {
 		if !includesPartition(table.PartitionIDs, id) {
@@ -158,9 +160,12 @@ func (r *statementRun) planTable(ctx context.Context, stored *root, table *resto
 	}
 	probes := r.probeDestinations(ctx, record)
 	if !r.AllowsDeletedRows {
-		if table.deleteKeys, err = r.listAppliedDeletes(ctx, stored, table.tableBackup, probes); err != nil {
+		applied, err := r.listAppliedDeletes(ctx, stored, table.tableBackup, probes)
+		if err != nil {
 			return err
 		}
+		table.deleteKeys = column.MapSlice(applied, func(d *deleteRecord) string { return getDeleteKey(record.Definition, d.Delete) })
+		table.deletes = slices.Concat(record.Definition.ListOpenDeletes(), groupDeletes(r.location.store.Name, applied))
 	}
 	return r.assignDestinations(ctx, record, probes)
 }
@@ -233,6 +238,7 @@ func (s *Service) getStagingPrefix() string { return stagingPrefix + s.NodeName 
 // DropAbandonedTables drops the staging tables of this node whose RESTORE has ended, also in an earlier process, until ctx ends.
 func (s *Service) DropAbandonedTables(ctx context.Context) {
 	for wait.Sleep(ctx, stagingCheckInterval) {
+		s.releaseConditions()
 		var names []sql.TableName // A view must be dropped with its tables.
 		for _, table := range s.Catalog.GetState().ListTables() {
 			name, isRestored := ddl.GetName(table.Definition), table.Definition.Restored != nil || table.Definition.View != nil

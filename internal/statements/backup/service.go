@@ -42,6 +42,8 @@ type Service struct {
 	Config
 	// stagingNames has the sql.TableName of each staging table of a running RESTORE of this process.
 	stagingNames sync.Map
+	// conditions has a *restoredConditions by table UUID.
+	conditions sync.Map
 }
 
 // New returns a service and registers its handlers.

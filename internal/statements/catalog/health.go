@@ -33,6 +33,8 @@ type Health struct {
 	LegacyTTLTables    []string
 	OutdatedTables     []OutdatedTable
 	RefusedDefinitions []ddl.RefusedDefinition
+	// RestoredTables has the tables with a result of schema.Table.ListOpenDeletes.
+	RestoredTables []*schema.Table
 	// RecordsFunctionVersions is false until the upgrade is finalized. MODIFY TTL then does not end the suspension of LegacyTTLTables.
 	RecordsFunctionVersions bool
 }
@@ -81,6 +83,9 @@ func (c *Catalog) CheckHealth(ctx context.Context) Health {
 	for _, table := range c.GetState().ListTables() {
 		if table.IsTTLSuspended && table.Definition.TTL != "" {
 			health.SuspendedTables = append(health.SuspendedTables, c.GetState().FormatDisplayName(table.Definition))
+		}
+		if table.Definition.ListOpenDeletes() != nil {
+			health.RestoredTables = append(health.RestoredTables, table.Definition)
 		}
 		if table.IsStored() {
 			health.addStoredExpressions(table.Definition)

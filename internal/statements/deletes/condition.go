@@ -63,6 +63,16 @@ func Encode(where sql.Expression, resolved *plan.RowCondition, data map[string]p
 	return content, nil
 }
 
+// RenewSalt returns the file of another DELETE with the condition of content. No two deletes share a file, because each erases its own.
+func RenewSalt(content []byte) ([]byte, error) {
+	var stored storedCondition
+	if err := manifest.DecodeValue(content, &stored); err != nil {
+		return nil, err
+	}
+	stored.Salt = rand.Text()
+	return manifest.EncodeValue(stored), nil
+}
+
 // Describe returns the command of system.mutations. content is the file of d, or nil.
 func Describe(d schema.Delete, content []byte) string {
 	command, stored := "DELETE", storedCondition{}

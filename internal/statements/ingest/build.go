@@ -44,7 +44,7 @@ func (s *Service) buildParts(requests []*commitRequest, selections []shard.Selec
 				source = &partSource{identity: makeIdentity(request.Table, request.Shard, partition), result: shard.Part{PartitionID: partition.id}}
 				sources[partition.id] = source
 			}
-			insert := makePartInsert(block, selection, uint64(partition.countRows()))
+			insert := request.makePartInsert(block, selection, uint64(partition.countRows()))
 			source.identity.Inserts = append(source.identity.Inserts, insert)
 			source.blocks = append(source.blocks, partition.blocks...)
 			source.result.Blocks = append(source.result.Blocks, selection.Block)
@@ -104,12 +104,12 @@ func makeIdentity(table *schema.Table, shardNumber int, partition *partitionRows
 }
 
 // makePartInsert draws a new attempt ID, so that the parts of two attempts are never confused.
-func makePartInsert(block shard.Block, selection shard.Selection, rowCount uint64) part.Insert {
+func (r *commitRequest) makePartInsert(block shard.Block, selection shard.Selection, rowCount uint64) part.Insert {
 	block.Keys.OriginID = selection.OriginID
 	return part.Insert{
 		BlockID: block.ID, ContentHash: block.ContentHash, HasAlias: block.HasAlias, Keys: block.Keys, Stream: block.Stream,
 		PartitionCount: block.PartitionCount, PartitionSetHash: block.PartitionSetHash, HasAssignmentHash: block.HasAssignmentHash,
 		RowCount: rowCount, AttemptIDSum: max(rand.Uint64(), 1), Generation: selection.Generation, TableVersion: selection.TableVersion,
-		ClockSeconds: selection.ClockSeconds, ReservedIndex: selection.ReservedIndex,
+		ClockSeconds: selection.ClockSeconds, ReservedIndex: selection.ReservedIndex, IsCounted: r.isCounted,
 	}
 }

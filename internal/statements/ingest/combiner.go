@@ -49,6 +49,9 @@ type commitRequest struct {
 	isForwarded bool
 	// isThrottled is false for an insert that can be forwarded, because its sender would make a second attempt while it waits.
 	isThrottled bool
+	// isCounted and newRowsError are those of the Insert. No forward has them.
+	isCounted    bool
+	newRowsError error
 
 	// rowsMutex is held while a batch reads the rows. It guards isAbandoned and isSelected, which says that a ticket or a forward has had them.
 	rowsMutex               sync.Mutex

@@ -57,7 +57,10 @@ type Options struct {
 	// CopyPartitionID, if not empty, is from manifest.MakeCopyPartition, and takes the rows. They must all be of its target.
 	CopyPartitionID string
 	// SkipsRanges stores a Decimal, Date32 or Bool outside the range of its type, for the rows of a view, which are acknowledged already.
+	// Such rows, and those of a copy, are not compared with schema.RestoredDeletes either.
 	SkipsRanges bool
+	// IsCounted says that the materialized views of the table have the rows already. It becomes part.Insert.IsCounted.
+	IsCounted bool
 }
 
 // Result describes a saved insert.
@@ -83,6 +86,8 @@ type Insert struct {
 	// isHashComplete says that all rows are read, and hasEnded that Abort has run.
 	isHashComplete, hasEnded bool
 	deferredError            error // See DeferInputError.
+	// newRowsError, if not nil, refuses the insert unless it is a duplicate.
+	newRowsError error
 
 	// derived has the inserts whose Options.Source is this one, and sourceIdentity what Commit passes to them.
 	derived        []*Insert

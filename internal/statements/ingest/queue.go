@@ -26,7 +26,7 @@ var errBypassed = errcode.New(errcode.TooFewLiveReplicas, "the shard is down or 
 
 // canQueue requires a token, which makes any number of attempts count once.
 func (i *Insert) canQueue() bool {
-	return i.input.Kind == identity.Token && i.options.ShardID == 0 && i.options.Origin == nil && i.spill == nil &&
+	return i.input.Kind == identity.Token && i.options.ShardID == 0 && i.options.Origin == nil && i.spill == nil && i.newRowsError == nil && !i.options.IsCounted &&
 		i.table.RequestsInsertQueue() && i.table.HasInsertQueue() && i.service.config.QueueShards != nil
 }
 

@@ -91,6 +91,9 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 			return err
 		}
 	}
+	if check := i.service.config.CheckRestoredDeletes; check != nil && i.newRowsError == nil && !i.options.SkipsRanges {
+		i.newRowsError = check(i.ctx, i.table, block)
+	}
 	partitions, err := i.layout.SplitByPartitionWithResources(block, i.newResources(0))
 	if err != nil {
 		return err
@@ -159,7 +162,8 @@ func (i *Insert) completeRows(supplied insertid.SuppliedColumns, rowCount, estim
 	}
 	resources := i.newResources(estimatedBytes)
 	block, err := i.layout.Complete(supplied.Vectors, supplied.Missing, rowCount, resources)
-	if err == nil {
+	// A copy of whole rows keeps the arrays that ADD COLUMN or an earlier release has given different sizes.
+	if isCopy := i.options.AllowsMaterialized && i.options.Columns == nil; err == nil && !isCopy {
 		err = i.layout.CheckNestedSizes(block)
 	}
 	for index := 0; index < len(i.table.Columns) && err == nil; index++ {

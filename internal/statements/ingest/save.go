@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -147,7 +148,7 @@ func (r *commitRequest) acceptSelection(selection shard.Selection) error {
 	}):
 		return errcode.New(errcode.TableIsReadOnly, "a partition of the insert is being dropped or detached; retry the insert")
 	}
-	if err := r.checkRepeat(selection); err != nil {
+	if err := cmp.Or(r.checkRepeat(selection), r.newRowsError); err != nil {
 		return err
 	}
 	if r.IsInFormerHome && !growth.MayWriteInFormerHome(selection) {

@@ -120,6 +120,8 @@ type Config struct {
 	FormatVersion clusterformat.Source
 	// CheckViews fails if a materialized view of table would fail for rows. It is needed for a table with schema.Rollup.CanFail.
 	CheckViews func(ctx context.Context, table *schema.Table, rows *column.Block, findTable func(uuid string) *schema.Table) error
+	// CheckRestoredDeletes, if not nil, fails if rows, or those that a view derives from them, match schema.RestoredDeletes that are enforced.
+	CheckRestoredDeletes func(ctx context.Context, table *schema.Table, rows *column.Block) error
 	// FindTable returns this node's current definition of a table, or nil. It must not block.
 	FindTable func(uuid string) *schema.Table
 	// ReadShardSize is shard.Client.ReadSize. Only a node with a Shard needs it.

@@ -207,7 +207,7 @@ func (i *Insert) mergePartitions(ctx context.Context, request *commitRequest, se
 	for _, partition := range selectPartitions(i.partitions, selection) {
 		var summary part.Summary
 		if err = i.reduceRuns(ctx, request, partition); err == nil {
-			summary, err = i.mergeRuns(ctx, request, makePartInsert(block, selection, 0), partition.runs, file)
+			summary, err = i.mergeRuns(ctx, request, request.makePartInsert(block, selection, 0), partition.runs, file)
 		}
 		if err != nil {
 			release()

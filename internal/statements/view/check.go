@@ -7,6 +7,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/sql/layout"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 )
@@ -21,20 +22,50 @@ func CheckRows(ctx context.Context, source *schema.Table, rows *column.Block, fi
 		if !rollup.CanFail {
 			continue
 		}
-		view := &schema.Table{Database: source.Database, View: &schema.View{Query: rollup.Query}}
-		transform, err := NewTransform(ctx, view, source, operator.NewMemory(nil, "a materialized view", checkLimitBytes))
-		if err == nil {
-			input := &column.Block{RowCount: rows.RowCount, Vectors: column.MapSlice(transform.InputFields, func(field column.Field) column.Vector {
-				return rows.Vectors[slices.IndexFunc(source.Columns, func(c schema.Column) bool { return c.Name == field.Name })]
-			})}
-			err = transform.Apply(ctx, input, func(output *column.Block) error {
-				return checkNestedSizes(findTable(rollup.TargetUUID), transform.OutputFields, output)
-			})
-			transform.Release()
+		if err := runRollup(ctx, source, rollup, rows, func(fields []column.Field, output *column.Block) error {
+			return checkNestedSizes(findTable(rollup.TargetUUID), fields, output)
+		}); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// DeriveRows visits the rows, with all columns of target, that rollup derives from rows, which have all those of source.
+func DeriveRows(ctx context.Context, source, target *schema.Table, rollup schema.Rollup, rows *column.Block, visit func(*column.Block) error) error {
+	targetLayout, err := layout.Get(target)
+	if err != nil {
+		return err
+	}
+	return runRollup(ctx, source, rollup, rows, func(fields []column.Field, output *column.Block) (err error) {
+		supplied := make([]column.Vector, len(target.Columns))
+		for index, c := range target.Columns {
+			if fieldIndex := slices.IndexFunc(fields, func(field column.Field) bool { return field.Name == c.Name }); fieldIndex >= 0 {
+				if supplied[index], err = cast.ConvertInserted(output.Vectors[fieldIndex], fields[fieldIndex].Type, c.Type); err != nil {
+					return err
+				}
+			}
+		}
+		derived, err := targetLayout.Complete(supplied, nil, output.RowCount, nil)
 		if err != nil {
-			return fmt.Errorf("materialized view %s: %w", rollup.ViewName, err)
+			return err
 		}
+		return visit(derived)
+	})
+}
+
+func runRollup(ctx context.Context, source *schema.Table, rollup schema.Rollup, rows *column.Block, visit func([]column.Field, *column.Block) error) error {
+	view := &schema.Table{Database: source.Database, View: &schema.View{Query: rollup.Query}}
+	transform, err := NewTransform(ctx, view, source, operator.NewMemory(nil, "a materialized view", checkLimitBytes))
+	if err == nil {
+		input := &column.Block{RowCount: rows.RowCount, Vectors: column.MapSlice(transform.InputFields, func(field column.Field) column.Vector {
+			return rows.Vectors[slices.IndexFunc(source.Columns, func(c schema.Column) bool { return c.Name == field.Name })]
+		})}
+		err = transform.Apply(ctx, input, func(output *column.Block) error { return visit(transform.OutputFields, output) })
+		transform.Release()
+	}
+	if err != nil {
+		return fmt.Errorf("materialized view %s: %w", rollup.ViewName, err)
 	}
 	return nil
 }

@@ -64,9 +64,23 @@ func (e *evaluator) evaluateCatalog() {
 			Action: "Check the TTL in SHOW CREATE TABLE. Then run ALTER TABLE with REMOVE TTL, or with MODIFY TTL, which deletes the expired rows."})
 	}
 	e.evaluateStoredExpressions()
+	e.evaluateRestoredDeletes()
 	for _, shardStatus := range e.status.Shards {
 		for index := range shardStatus.Nodes {
 			e.evaluateCatalogCopy(shardStatus.Shard, &shardStatus.Nodes[index])
+		}
+	}
+}
+
+func (e *evaluator) evaluateRestoredDeletes() {
+	const section = ` See "Backup and load" in docs/runbook.md.`
+	for _, table := range e.catalog.RestoredTables {
+		if name := table.GetQualifiedName(); table.EnforcesRestoredDeletes() {
+			e.status.Notices = append(e.status.Notices, Notice{Table: name, Description: "refuses new rows that match a DELETE which has followed its backup",
+				Action: "Run ALTER TABLE with SUSPEND RESTORED DELETES before you send rows again, or with FORGET RESTORED DELETES if you send none." + section})
+		} else {
+			e.addProblem(Problem{Health: Degraded, Table: name, Description: "can show deleted rows, because the deletes that have followed its backup are suspended",
+				Action: "Once the rows have been sent again, run ALTER TABLE with REPEAT RESTORED DELETES." + section})
 		}
 	}
 }

@@ -142,6 +142,8 @@ func findColumnUser(table *schema.Table, target schema.Column) string {
 		return "TTL"
 	case isReadByPendingDelete(table, target.ID):
 		return "a delete that system.mutations lists as unfinished"
+	case isReadByRestoredDelete(table, target.ID):
+		return "a delete that has followed its backup, until REPEAT RESTORED DELETES or FORGET RESTORED DELETES"
 	}
 	for _, index := range table.Indexes {
 		if MentionsColumn(target.Name, index.Expression) {

@@ -95,6 +95,8 @@ func Plan(state *State, request Request) (Entry, error) {
 		p.setBackupDestination(statement)
 	case *ForgetBackupDestination:
 		err = p.forgetBackupDestination(statement)
+	case *SetRestoredDeleteState:
+		err = p.setRestoredDeleteState(statement)
 	case *StageRestore:
 		err = p.stageRestore(statement)
 	case *PlaceStreams:

@@ -50,6 +50,8 @@ type RestoredObject struct {
 	ViewName sql.TableName
 	// IsArchived says that the target has the rows of this view for all inserts of the backup.
 	IsArchived bool
+	// Deletes becomes schema.Restored.Deletes.
+	Deletes []schema.RestoredDeletes
 }
 
 func (p *planner) stageRestore(statement *StageRestore) error {
@@ -166,6 +168,9 @@ func (p *planner) putRestoredObject(object RestoredObject) (table *Table, _ erro
 		p.putTable(table)
 		// The retry of an insert without a token can have had other columns, and so another shard.
 		table.Definition.FenceVersion = table.Definition.Version
+		if p.FormatVersion.Get() >= clusterformat.Version5 {
+			table.Definition.Restored = &schema.Restored{LineageUUID: staged.Restored.LineageUUID, Version: staged.Restored.Version, Deletes: object.Deletes}
+		}
 		table.IsTTLSuspended, table.KafkaTopics = source.IsTTLSuspended, source.KafkaTopics
 		for _, name := range source.BackupDestinations { // A BACKUP of the lineage can have given the staging table others.
 			table.addBackupDestination(name, source.BackupDestinationIDs[name])

@@ -1,0 +1,83 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/layout"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+)
+
+// checkCopy takes an INSERT ... SELECT whose query is planned. If that returns the table's own rows to it, from a restored copy or from
+// its rejected inserts, it must not change, double or revive them, unless a setting asks for that.
+func (x *execution) checkCopy(statement *sql.Insert) error {
+	state, readSettings := x.config.Catalog.GetState(), x.settings
+	target, err := state.Resolve(x.qualify(statement.Table))
+	if err != nil {
+		return nil //nolint:nilerr // The table stores no rows, or the commit reports that it is gone.
+	}
+	for _, setting := range statement.Select.Settings {
+		if err := readSettings.Set(setting.Name, setting.Value); err != nil {
+			return err
+		}
+	}
+	for _, name := range x.progress.GetStatistics().TableNames {
+		source, err := state.Resolve(name)
+		switch {
+		case err != nil: // A view or a dictionary. The tables that it reads have their own elements.
+			continue
+		case source.UUID == target.UUID && readSettings.ReadRejectedInserts:
+			err = cmp.Or(x.checkCopiedColumns(source, target), x.checkCopiedViewRows(source, target))
+		case source.UUID != target.UUID && source.Restored != nil && source.GetLineageUUID() == target.GetLineageUUID():
+			err = cmp.Or(x.checkCopiedColumns(source, target), x.checkCopiedViewRows(source, target), x.checkCopiedDeletes(source, state.FindTableByUUID(target.UUID)))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *execution) checkCopiedColumns(source, target *schema.Table) error {
+	targetLayout, err := layout.Get(target)
+	if err != nil || x.settings.InsertAllowsMaterialized {
+		return err
+	}
+	for index, c := range target.Columns {
+		stored := source.FindColumn(c.Name)
+		if c.DefaultKind != schema.Materialized || c.Hidden || stored == nil {
+			continue
+		}
+		if slices.Contains(targetLayout.ListVolatileColumns(), index) || stored.DefaultKind != c.DefaultKind || stored.Expression != c.Expression {
+			return errcode.New(errcode.BadArguments, "the rows of %s would get new values in the MATERIALIZED column %q; to keep theirs, "+
+				"set insert_allow_materialized_columns = 1 and asterisk_include_materialized_columns = 1", ddl.GetName(source), c.Name)
+		}
+	}
+	return nil
+}
+
+func (x *execution) checkCopiedViewRows(source, target *schema.Table) error {
+	if !target.IsRollupSource() || x.settings.InsertViewMode != "auto" {
+		return nil
+	}
+	return errcode.New(errcode.BadArguments, "the materialized view %s can have counted these rows of %s already, because it keeps dropped rows; "+
+		"set insert_view_mode = 'skip' if the views of the table have them, or 'count' if they do not", target.Rollups[0].ViewName, ddl.GetName(source))
+}
+
+func (x *execution) checkCopiedDeletes(source *schema.Table, target *ddl.Table) error {
+	// Before version 5, a table does not record which deletes its restore has applied.
+	if x.settings.AllowDeletedRows || x.config.Host.GetFormatVersion() < clusterformat.Version5 {
+		return nil
+	}
+	for _, d := range target.Deletes {
+		if d.Expiry == nil && d.Version > source.Restored.Version && !source.Restored.HasApplied(target.Definition.UUID, d.Version) {
+			return errcode.New(errcode.BadArguments, "the restored table %s can have rows that the DELETE with mutation_id %010d has removed from %s; "+
+				"restore it again, or set allow_deleted_rows = 1 to return such rows", ddl.GetName(source), d.Version, ddl.GetName(target.Definition))
+		}
+	}
+	return nil
+}
