@@ -8,6 +8,6 @@
 For records that are already there, the original compares each condition with its catalog: one that it lacks, or one of its own that has no record, gives code 608.
 Before finalization the keys stay shared. The second writer then gets code 341, and writes its own record after finalization.
 
-**Cost.** A `DELETE` makes five small requests to each destination instead of two.
+**Cost.** A `DELETE` makes six small requests to each destination instead of two.
 
 **Tests.** `TestCloneKeepsItsDeletesApart`, `TestSelectDeletes`.

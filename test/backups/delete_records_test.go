@@ -40,7 +40,7 @@ func (f *fixture) listLineageFiles(directory, table, pattern string) []string {
 	return paths
 }
 
-// unmountDirectory leaves an empty mount point. mount fails if that has got a file.
+// unmountDirectory leaves an empty mount point. mount fails if that has got a file, so no delete may be unfinished before the call.
 func unmountDirectory(t *testing.T, directory string) (mount func()) {
 	require.NoError(t, os.Rename(directory, directory+".volume"))
 	require.NoError(t, os.Mkdir(directory, 0o750))
@@ -71,8 +71,8 @@ func TestDeleteRecordsOfThreeClusters(t *testing.T) {
 func testDeletesOfOtherClusters(origin, second, third *fixture, _ string) {
 	const table, location = "histories.t", "File('histories')"
 	origin.createPeople(table)
-	origin.runStatements("BACKUP TABLE "+table+" TO "+location, "DELETE FROM "+table+" WHERE id = 1")
-	second.runStatements("RESTORE TABLE "+table+" FROM "+location, "DELETE FROM "+table+" WHERE id = 2")
+	origin.runStatements("BACKUP TABLE "+table+" TO "+location, "DELETE FROM "+table+" WHERE id = 1 SETTINGS mutations_sync = 2")
+	second.runStatements("RESTORE TABLE "+table+" FROM "+location, "DELETE FROM "+table+" WHERE id = 2 SETTINGS mutations_sync = 2")
 	origin.requireRestoredIDs(table, location, "[2,3,4]")
 	second.requireRestoredIDs(table, location, "[3,4]")
 

@@ -27,7 +27,7 @@ func TestBackupsThroughUpgradeFromVersion4(t *testing.T) {
 		"CREATE MATERIALIZED VIEW live.v ENGINE = SummingMergeTree ORDER BY day AS SELECT day, count() AS events FROM live.t GROUP BY day")
 	livePath := f.backUpDuringInserts("live")
 	f.createPeople("t")
-	f.runStatements("DELETE FROM live.t WHERE day = 1", "BACKUP TABLE t TO File('released')", "DELETE FROM t WHERE id = 1")
+	f.runStatements("DELETE FROM live.t WHERE day = 1 SETTINGS mutations_sync = 2", "BACKUP TABLE t TO File('released')", "DELETE FROM t WHERE id = 1 SETTINGS mutations_sync = 2")
 
 	// Before finalization, the markers prove the destination, and the release reads all that this build writes.
 	f.restartWithBinary(clustertest.GetBinary(t), f.node)

@@ -150,6 +150,9 @@ func (s *Service) recordDeletesIn(ctx context.Context, table *ddl.Table, destina
 	if err == nil && hasClusterIDs {
 		_, err = updateEnd(ctx, store, table.Definition, &described[len(described)-1])
 	}
+	if err == nil { // A volume can have been unmounted meanwhile.
+		_, err = s.proveDestination(ctx, store, table, objectTimeout)
+	}
 	return err
 }
 
