@@ -50,7 +50,7 @@ func compileExpiry(table *schema.Table, d schema.Delete) (part.RowCondition, err
 	}
 	switch {
 	case err != nil && isFinished: // The other replicas have removed its rows.
-		return nil, fmt.Errorf("%w: %v", deletion.ErrConditionErased, err)
+		return nil, fmt.Errorf("%w: %w", deletion.ErrConditionErased, err)
 	case err != nil:
 		// Format 4 let a statement drop a column that an unfinished expiry names and never reads. No replica could apply such an
 		// expiry, and the table no longer has that TTL, so it keeps the rows.
