@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -195,15 +196,23 @@ func (d *deleteRecord) checkColumns(table *schema.Table) error {
 }
 
 // compileDeletes returns the deletes with keys, for the files of a backup whose columns table has. They apply to all its inserts.
-func compileDeletes(ctx context.Context, store *objectstore.Store, table *schema.Table, keys []string) (*part.Deletes, error) {
+func (s *Service) compileDeletes(ctx context.Context, store *objectstore.Store, table *schema.Table, keys []string) (*part.Deletes, error) {
 	partitionIDs, compiled := make([]string, len(keys)), make([]part.Delete, len(keys))
 	for index, key := range keys {
-		record, err := readObject[deleteRecord](ctx, store, key)
-		if err != nil {
-			return nil, err
-		}
-		partitionIDs[index], compiled[index].EndVersion = record.PartitionID, math.MaxUint64
-		if compiled[index].Condition, err = deletes.CompileWithTypes(table, record.Columns, record.Condition); err != nil {
+		var firstRead sync.Once // A condition that does not fit the memory of the node is read again for each file.
+		var err error
+		if compiled[index], err = s.Host.CreateRestoredDelete(ctx, table, func(ctx context.Context) (part.RowCondition, int64, error) {
+			record, err := readObject[deleteRecord](ctx, store, key)
+			if err != nil {
+				return nil, 0, err
+			}
+			firstRead.Do(func() { partitionIDs[index] = record.PartitionID })
+			condition, err := deletes.CompileWithTypes(table, record.Columns, record.Condition)
+			if err != nil {
+				return nil, 0, err
+			}
+			return condition, condition.GetSizeBytes(), nil
+		}); err != nil {
 			return nil, err
 		}
 	}
