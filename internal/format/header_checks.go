@@ -20,10 +20,9 @@ var numericPattern = regexp.MustCompile(`^\s*[-+]?\d[-+\d.,:/ TZ]*$`)
 
 // headerMatch compares the names of a header with the columns of the insert.
 type headerMatch struct {
-	knownCount       int
-	unknownNames     []string // Without empty ones.
-	omittedFields    []column.Field
-	hasReorderedName bool // A name is at another position than its column.
+	knownCount    int
+	unknownNames  []string // Without empty ones.
+	omittedFields []column.Field
 }
 
 func (o *ReaderOptions) matchHeader(names []string, wholeTuples []column.Field) (match headerMatch) {
@@ -31,7 +30,7 @@ func (o *ReaderOptions) matchHeader(names []string, wholeTuples []column.Field) 
 	isNamed := make([]bool, len(o.Fields))
 	for position, name := range names {
 		if index, _ := known.find([]byte(name), position); index != unknownField {
-			isNamed[index], match.hasReorderedName = true, match.hasReorderedName || index != position
+			isNamed[index] = true
 			match.knownCount++
 		} else if index, _ := other.find([]byte(name), 0); index != unknownField {
 			match.knownCount++
@@ -55,8 +54,7 @@ func (b *batchBuilder) checkHeaderIsNoRow(names []string, match headerMatch) err
 	}
 	isValid, hasTypedValue := b.parseAsRow(names, match)
 	isWholeRow, hasNumber := isValid && len(names) == len(b.options.Fields), slices.ContainsFunc(match.unknownNames, numericPattern.MatchString)
-	hasFewNames := otherCount > match.knownCount || otherCount == match.knownCount && match.hasReorderedName
-	isRow := hasTypedValue || isWholeRow && (hasNumber || hasFewNames) || hasNumber && len(match.unknownNames) >= match.knownCount
+	isRow := hasTypedValue || isWholeRow && (hasNumber || otherCount >= match.knownCount) || hasNumber && len(match.unknownNames) >= match.knownCount
 	if !isRow {
 		return nil
 	}
