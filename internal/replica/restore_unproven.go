@@ -17,7 +17,7 @@ func describeUnproven(parts []inventory.UnprovenPart, choice inventory.Choice) (
 		offset := slices.IndexFunc(described[partitionStart:], func(rows shard.UnprovenRows) bool { return rows.Reason == string(part.Doubt) })
 		if offset < 0 {
 			offset = len(described) - partitionStart
-			described = append(described, shard.UnprovenRows{PartitionID: part.Partition, Reason: string(part.Doubt), Decision: describeChoice(choice, part.Partition)})
+			described = append(described, shard.UnprovenRows{PartitionID: part.Partition, Reason: string(part.Doubt), Decision: describeChoice(choice, part)})
 		}
 		rows := &described[partitionStart+offset]
 		rows.Parts, rows.RowCount = append(rows.Parts, part.GetName(part.Partition)), rows.RowCount+part.RowCount
@@ -25,9 +25,9 @@ func describeUnproven(parts []inventory.UnprovenPart, choice inventory.Choice) (
 	return described
 }
 
-func describeChoice(choice inventory.Choice, partition string) string {
+func describeChoice(choice inventory.Choice, part inventory.UnprovenPart) string {
 	switch {
-	case slices.Contains(choice.OmittedPartitions, partition):
+	case choice.Omits(part):
 		return "omit"
 	case choice.KeepsOthers:
 		return "keep"

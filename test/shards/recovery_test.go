@@ -209,7 +209,7 @@ func TestSecondForcedRestoreListsMovedTokens(t *testing.T) {
 	f.wipeRegistry()
 	clustertest.StartNodes(t, replicas...)
 	f.waitForCommand(fmt.Sprintf("restore --assume-lost %s --assume-lost %s", replicas[1].Name, replicas[2].Name), 3, "can have been stored again in another shard")
-	f.waitForCommand("restore --table default.events --omit-unproven 0,1", 0, "")
+	f.waitForCommand("restore --table default.events --omit-unproven 0 --keep-unproven", 0, "")
 	f.replayAndDiscardEqual(4, 1)
 	f.requireResult("SELECT count(), uniqExact(id) FROM events", "4\t2")
 }

@@ -280,9 +280,9 @@ func (w *world) checkTokens(subject string, histories map[int]*history) {
 }
 
 // hasRevisedAnswer reports whether g has said that it lacks a token on another branch than h, or after a void since h. Only a forced
-// restore causes that, and its operator must then have kept the unproven parts, unless h is an abandoned history that a stale read sees.
+// restore causes that, and only a stale read may see it: h is abandoned, precedes that restore, or still has its unproven parts.
 func (g *group) hasRevisedAnswer(blockID schema.BlockID, h *history) bool {
-	return (g.oracle.hasKeptUnproven || !g.oracle.final.contains(h) || h.model.isUncertain || h.isBeforeLoss(g.oracle.final)) &&
+	return (!g.oracle.final.contains(h) || h.model.isUncertain || h.isBeforeLoss(g.oracle.final)) &&
 		slices.ContainsFunc(g.tokens.absences[tokenHome{blockID, g.shard}], func(absence *history) bool {
 			return !h.contains(absence) && (!absence.contains(h) || len(absence.model.voided) > len(h.model.voided))
 		})

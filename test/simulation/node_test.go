@@ -170,9 +170,6 @@ func (n *node) deliver(p *process, run func()) {
 
 func (n *node) perform(p *process, actions replication.Actions) {
 	for _, text := range actions.Events {
-		if strings.HasPrefix(text, "an operator keeps ") && !strings.HasPrefix(text, "an operator keeps 0 ") {
-			n.oracle.hasKeptUnproven = true
-		}
 		n.log("%s: %s", names[n.replica], text)
 		n.recordCoverage(strings.Fields(text)[0])
 	}

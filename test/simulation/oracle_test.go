@@ -22,8 +22,6 @@ type oracle struct {
 	rows      map[rowKey]*rowFacts
 	isReplay  map[manifest.Ticket]bool // A salvage has reserved it.
 	isCommand map[manifest.Ticket]bool // An operator has started that salvage.
-	// hasKeptUnproven says that a leader has found unproven parts, and that a command has kept some of them.
-	hasKeptUnproven bool
 
 	// final is the applied history with the highest position, and acknowledged the highest that a client has learned.
 	final, acknowledged *history

@@ -5,7 +5,6 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/growth"
-	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
@@ -40,6 +39,7 @@ var growthMutations = []mutation{
 	{"growth-salvage", "salvage-of-moved-token", inTwoHomes, []edit{{"protocol/replay/classify.go", "if history.hasMoved(candidate) {", "if false {"}}},
 	{"growth-present-home", "late-disk-of-added-shard", inTwoHomes, []edit{{growthPath, "return others != nil", "return false"}}},
 	{"growth-second-fork", "second-fork-of-former-home", inTwoHomes, []edit{{"protocol/inventory/unproven.go", "state.LacksRecordedLoss(table) && mayLackDrops", "false"}}},
+	{"growth-kept-parts", "second-fork-of-former-home", inTwoHomes, []edit{{"protocol/inventory/unproven.go", " || c.KeepsOthers && part.NeedsSalvage", ""}}},
 	{"growth-loss-record", "second-fork-of-former-home", inTwoHomes, []edit{{"protocol/reservation/roles.go", " || !shard.State.HasLoss() {", " || true {"}}},
 	{"growth-replay", "salvage-of-moved-token", inTwoHomes, []edit{{growthPath, "return slices.Delete(homes, index, index+1)", "return nil"}}},
 }
@@ -179,7 +179,7 @@ func runSecondForkOfFormerHome(s *script, r1, r2, r3 *node) {
 	s.wipeRegistry("")
 	s.restartWithDisk(r1, newDisk())
 	r2.start()
-	s.setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r3.replica), Choice: inventory.Choice{OmittedPartitions: []string{"1"}}}, r2)
+	s.setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r3.replica), Choice: keepUnproven}, r2)
 	s.elect(r2, r1)
 	s.setCommand(nil, r2)
 	s.restartWithDisk(r3, newDisk())

@@ -13,6 +13,8 @@ import (
 type UnprovenPart struct {
 	MissingPart
 	Doubt manifest.Doubt
+	// NeedsSalvage says that another shard can have its tokens, whatever Doubt is. Only a replay looks there, so no Choice keeps the part.
+	NeedsSalvage bool
 }
 
 // listUnproven returns the expected parts of state for which findDoubt returns a doubt, by partition and block number.
@@ -21,7 +23,7 @@ func listUnproven(state *manifest.Manifest, findDoubt func(MissingPart) manifest
 		for _, part := range partition.Parts {
 			expected := MissingPart{Partition: partition.ID, Part: part}
 			if doubt := findDoubt(expected); doubt != manifest.NoDoubt {
-				unproven = append(unproven, UnprovenPart{expected, doubt})
+				unproven = append(unproven, UnprovenPart{MissingPart: expected, Doubt: doubt})
 			}
 		}
 	}
@@ -36,7 +38,7 @@ func ListUnprovenAfterDDL(state *manifest.Manifest, table *manifest.Table, mayLa
 	if !isForeign && !mayHaveExpired && !mayBeInOtherHome {
 		return nil
 	}
-	return listUnproven(state, func(part MissingPart) manifest.Doubt {
+	parts := listUnproven(state, func(part MissingPart) manifest.Doubt {
 		switch isDetached := part.Max <= state.Partitions[part.Partition].DetachedThrough; {
 		case isForeign && table.HasOperationOn(part.Partition):
 			return manifest.HaveNoOrder
@@ -49,6 +51,10 @@ func ListUnprovenAfterDDL(state *manifest.Manifest, table *manifest.Table, mayLa
 		}
 		return manifest.NoDoubt
 	})
+	for index, part := range parts {
+		parts[index].NeedsSalvage = mayBeInOtherHome && !manifest.IsQueuePartition(part.Partition)
+	}
+	return parts
 }
 
 // ListPartsOfAbandonedGrowth returns the parts of state if its shard was added by DDL that an operator has given up, and table adds it
@@ -65,12 +71,12 @@ func ListPartsOfAbandonedGrowth(state *manifest.Manifest, table *manifest.Table)
 
 // ListUnproven returns the parts of state, a history from part files, whose fate their records and table do not determine.
 func (i *Inspection) ListUnproven(state *manifest.Manifest, table *manifest.Table) []UnprovenPart {
-	doubts := map[manifest.Range]manifest.Doubt{}
+	doubts, needsSalvage := map[manifest.Range]manifest.Doubt{}, map[manifest.Range]bool{}
 	for index, file := range i.Files {
 		part := findExpectedRange(state, file.GetRange())
 		doubts[part] = cmp.Or(doubts[part], table.FindPartDoubt(file.GetRange(), file.Epoch, i.Versions[index]), i.Doubts[part])
 		if (state.LacksRecordedLoss(table) || i.Versions[index] < table.StartVersion) && !manifest.IsQueuePartition(file.Partition) {
-			doubts[part] = cmp.Or(doubts[part], manifest.MayBeInOtherHome)
+			doubts[part], needsSalvage[part] = cmp.Or(doubts[part], manifest.MayBeInOtherHome), true
 		}
 	}
 	// A record in a merged part has only the block range of that part, so an overlap does not prove a single attempt.
@@ -79,7 +85,11 @@ func (i *Inspection) ListUnproven(state *manifest.Manifest, table *manifest.Tabl
 			doubts[part] = cmp.Or(doubts[part], manifest.MayMixAttempts)
 		}
 	}
-	return listUnproven(state, func(part MissingPart) manifest.Doubt { return doubts[part.GetRange()] })
+	parts := listUnproven(state, func(part MissingPart) manifest.Doubt { return doubts[part.GetRange()] })
+	for index, part := range parts {
+		parts[index].NeedsSalvage = needsSalvage[part.GetRange()]
+	}
+	return parts
 }
 
 // AddRecords takes the records of one block ID, and marks the parts of each insert that nothing shows to be whole.
@@ -177,10 +187,15 @@ type Choice struct {
 	KeepsOthers       bool
 }
 
+// Omits reports whether c hands part to salvage.
+func (c Choice) Omits(part UnprovenPart) bool {
+	return slices.Contains(c.OmittedPartitions, part.Partition) || c.KeepsOthers && part.NeedsSalvage
+}
+
 // Apply returns those of parts that c omits. isComplete says that it decides about all.
 func (c Choice) Apply(parts []UnprovenPart) (omitted []Loss, isComplete bool) {
 	for _, part := range parts {
-		if slices.Contains(c.OmittedPartitions, part.Partition) {
+		if c.Omits(part) {
 			omitted = append(omitted, Loss{MissingPart: part.MissingPart, LostRowCount: part.RowCount})
 		}
 	}
