@@ -132,6 +132,9 @@ func (g *group) waitForConfirmedSnapshot(ctx context.Context, options part.ReadO
 		snapshot, err = g.createSnapshot(reply.Position, options, false)
 		return !errcode.Is(err, errcode.AllReplicasAreStale)
 	})
+	if err == nil && snapshot != nil {
+		snapshot.MayLackRows = reply.MayLackRows
+	}
 	return snapshot, cmp.Or(err, waitError)
 }
 

@@ -1,10 +1,12 @@
 package faults
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
@@ -22,20 +24,14 @@ func TestOldDiskDoesNotUndoDiscard(t *testing.T) {
 	t.Parallel()
 	f, batch := startWithBatch(t)
 	node := f.Nodes[2]
-	node.Kill()
-	oldDirectory := copyDirectory(t, node.DataDirectory)
-	f.startNodes(node)
-	f.verifyReplicas()
-	f.removePartition(1)
-	f.omitRemainder()
-	f.requireCommand("salvage discard --all", 0, "Given up: 1 insert")
-
-	require.NoError(t, node.Erase())
-	require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(oldDirectory)))
-	f.startNodes(node)
+	f.startWithOldDisk(node, f.discardBesideOldDisk())
 	f.verifyReplicas()
 	f.requireCommand("salvage list", 2, "Held: 1 insert with 20 rows", "reappeared")
+	for _, reader := range f.Nodes {
+		f.requireCount(reader, "", 0, true)
+	}
 	f.requireCommand("salvage replay --all", 0, "Replayed: 1 insert")
+	f.waitForUnmarkedResult()
 	f.retryBatches(node, true, batch)
 	f.verifyReplicas()
 }
@@ -61,4 +57,73 @@ func TestDiscardDoesNotCoverRowsThatBackupHasReturned(t *testing.T) {
 	f.requireCommand("salvage replay --all", 0, "Replayed: 1 insert")
 	f.expected[share{batch, 0}] = true
 	f.verifyReplicas()
+}
+
+// discardBesideOldDisk discards the only insert, and returns an earlier copy of the directory of the last node.
+func (f *fixture) discardBesideOldDisk() (oldDirectory string) {
+	f.t.Helper()
+	node := f.Nodes[2]
+	node.Kill()
+	oldDirectory = copyDirectory(f.t, node.DataDirectory)
+	f.startNodes(node)
+	f.verifyReplicas()
+	f.removePartition(1)
+	f.omitRemainder()
+	f.requireCommand("salvage discard --all", 0, "Given up: 1 insert")
+	return oldDirectory
+}
+
+func (f *fixture) startWithOldDisk(node *clustertest.Node, oldDirectory string) {
+	f.t.Helper()
+	require.NoError(f.t, node.Erase())
+	require.NoError(f.t, os.CopyFS(node.DataDirectory, os.DirFS(oldDirectory)))
+	f.startNodes(node)
+}
+
+// The second replica has lost its record of the discard, and the first cannot read its own when the old disk returns.
+func TestOldDiskWaitsForOnlyRecordOfDiscard(t *testing.T) {
+	t.Parallel()
+	f, _ := startWithBatch(t)
+	oldDirectory := f.discardBesideOldDisk()
+	require.NoError(t, os.Remove(findDiscardLists(t, f.Nodes[1])[0]))
+	path := findDiscardLists(t, f.Nodes[0])[0]
+	require.NoError(t, errors.Join(os.Rename(path, path+".aside"), os.Mkdir(path, 0o700)))
+	f.startWithOldDisk(f.Nodes[2], oldDirectory)
+	clustertest.WaitUntil(t, "the salvage names the replica that does not answer", func() error {
+		result := clustertest.RunCommand(t, "status", "--json", "--config", f.ConfigPath)
+		return findText(result.Stdout, f.Nodes[0].Name+" has not listed the discarded inserts")
+	})
+	f.Nodes[0].Kill()
+	require.NoError(t, errors.Join(os.Remove(path), os.Rename(path+".aside", path)))
+	f.startNodes(f.Nodes[0])
+	f.verifyReplicas()
+	f.requireCommand("salvage list", 2, "reappeared")
+}
+
+// Both other disks are replaced, one at a time, before the old one returns.
+func TestDiscardOutlivesDisksThatHaveRunIt(t *testing.T) {
+	t.Parallel()
+	f, _ := startWithBatch(t)
+	oldDirectory := f.discardBesideOldDisk()
+	for _, node := range f.Nodes[:2] {
+		require.NoError(t, node.Erase())
+		f.startNodes(node)
+		f.verifyReplicas()
+		clustertest.WaitUntil(t, "the new disk has the discard", func() error {
+			if findDiscardLists(t, node) == nil {
+				return os.ErrNotExist
+			}
+			return nil
+		})
+	}
+	f.startWithOldDisk(f.Nodes[2], oldDirectory)
+	f.verifyReplicas()
+	f.requireCommand("salvage list", 2, "reappeared")
+}
+
+func findDiscardLists(t *testing.T, node *clustertest.Node) []string {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "*", "*", "discarded.json"))
+	require.NoError(t, err)
+	return paths
 }

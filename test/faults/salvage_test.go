@@ -121,10 +121,12 @@ func TestAssumedLostReplicaReturnsItsRowsOnce(t *testing.T) {
 	f.retryBatches(f.Nodes[2], false, exclusive[1], exclusive[4]) // One is merged on the holder, and one is not.
 	f.mergePartsWithout(f.Nodes[2], holder)
 	f.verifyReplicas()
+	f.requireCount(f.Nodes[1], "", len(f.expected)/partitionCount, true)
 
 	f.startNodes(holder)
 	f.setExpected(exclusive, true)
 	f.verifyReplicas()
+	f.waitForUnmarkedResult()
 	f.retryBatches(holder, true, exclusive...)
 	require.NoError(t, holder.Restart(t.Context()))
 	f.verifyReplicas()

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -37,6 +38,16 @@ func (f *fixture) requireCount(node *clustertest.Node, settings string, batchCou
 	if expected := uint64(batchCount * partitionCount * rowsPerShare); rowCount != expected || hasWarning != expectedStale {
 		f.t.Fatalf("native with %q: %d rows, warning %t; expected %d rows, warning %t", settings, rowCount, hasWarning, expected, expectedStale)
 	}
+}
+
+func (f *fixture) waitForUnmarkedResult() {
+	f.t.Helper()
+	clustertest.WaitUntil(f.t, "a result is not marked stale", func() error {
+		if f.Nodes[0].MustExecuteWithRetries(f.t, client.Request{Query: countQuery}).Stale {
+			return errors.New("the result is marked")
+		}
+		return nil
+	})
 }
 
 func (f *fixture) requireUnconfirmedRead(node *clustertest.Node, settings string) {

@@ -96,6 +96,7 @@ func Check(history *History) []Violation {
 		drops: map[partitionKey][]*Statement{}, firstReads: map[fragmentKey]*Read{}, isReported: map[reportKey]bool{},
 		firstExpiredReads: map[expiryKey]*Read{}, survivorReads: map[fragmentKey][]*Read{}, violations: slices.Clone(history.Failures),
 	}
+	c.history = c.clearSalvageMarks()
 	c.indexWrites()
 	c.indexReads()
 	for index := range history.Reads {

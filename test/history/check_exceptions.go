@@ -27,6 +27,20 @@ func (c *checker) canBeStale(read *Read) bool {
 	})
 }
 
+// clearSalvageMarks returns the history without those stale marks that only a forced restore explains. Such a read can lack the rows
+// that were given up, and must keep every other promise of an unmarked one.
+func (c *checker) clearSalvageMarks() *History {
+	cleared := *c.history
+	cleared.Reads = slices.Clone(cleared.Reads)
+	for index := range cleared.Reads {
+		read := &cleared.Reads[index]
+		followsFlag := slices.ContainsFunc(cleared.ForcedRestores, func(restore ForcedRestore) bool { return restore.Start < read.End }) ||
+			slices.ContainsFunc(cleared.DataLossFaults, func(fault DataLossFault) bool { return fault.Kind != NoLoss && fault.Start < read.End })
+		read.IsStale = read.IsStale && (!followsFlag || read.IsSequential || c.canBeStale(read))
+	}
+	return &cleared
+}
+
 // isIdempotentRepeat reports whether an earlier attempt can have left statement nothing to do but wait for the shards.
 func (c *checker) isIdempotentRepeat(statement Statement) bool {
 	isIdempotent := strings.Contains(statement.Text, " EXISTS ") || strings.Contains(statement.Text, " ADD SHARDS ")

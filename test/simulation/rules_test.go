@@ -439,12 +439,18 @@ var mutations = []mutation{
 	{"hold-after-drop-under-varying-key", "retry-dropped-in-other-partition", "has 1 copies", []edit{{"protocol/replay/classify.go", " || h.CanKeyVary ||", " ||"}}},
 	{"unacknowledged-is-not-replayed", "unacknowledged-insert-stays-absent", "has 1 copies", []edit{{"protocol/replay/classify.go", "return NeverAcknowledged", "return Logged"}}},
 	{"unacknowledged-needs-no-operator", "unacknowledged-insert-stays-absent", "has not salvaged", []edit{{"protocol/replay/classify.go", "return Unsaved", "return reason"}}},
-	{"hold-only-staged-files", "earlier-staged-file-beside-lost-part", "until r2 holds a file", []edit{{"protocol/replay/classify.go", "return OnlyStaged", "return Logged"}}},
+	{"hold-only-staged-files", "earlier-staged-file-beside-lost-part", "until r2 holds a file", []edit{{"protocol/replay/classify.go", "case isOnlyStaged:", "case false:"}}},
 	{"staged-stays-beside-gap", "refused-replay-is-last-copy", "until r2 holds a file", []edit{{
 		"protocol/inventory/reconcile.go", "case !isLogged && len(r.local.missing) > 0:", "case false:",
 	}}},
 	{"staged-is-held-after-void", "refused-replay-is-last-copy", "until r2 holds a file", []edit{{
-		"protocol/inventory/reconcile.go", "|| r.hasVoidAfter(indexed)", "",
+		"protocol/inventory/reconcile.go", "|| r.mayHaveVoidedRows(staged, indexed)", "",
+	}}},
+	{"staged-before-void-is-held", "last-copy-follows-unlogged-block", "until r2 holds a file", []edit{{
+		"protocol/inventory/reconcile.go", "r.stagedBeforeVoid[staged] || ", "",
+	}}},
+	{"unproven-attempt-is-held", "unacknowledged-insert-after-trim", "has 1 copies", []edit{{
+		"protocol/replay/classify.go", "case isStaged && group.HasTrimmedEpoch(", "case false && group.HasTrimmedEpoch(",
 	}}},
 	{"replay-batch-has-id-once", "replay-of-two-conflicts", notInSync, []edit{{"protocol/replay/replay.go", "hasID[id] = true", ""}}},
 

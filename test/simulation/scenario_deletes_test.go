@@ -10,7 +10,7 @@ import (
 )
 
 var deleteScenarios = []scenario{
-	{name: "late-commit-follows-delete", hasDeletes: true, adjustLimits: useFrequentCheckpoints, run: runLateCommitFollowsDelete},
+	{name: "late-commit-follows-delete", hasDeletes: true, run: runLateCommitFollowsDelete},
 	{name: "abandoned-delete-returns", hasVoters: true, hasDeletes: true, run: runAbandonedDeleteReturns},
 	{name: "reissuing-generation-is-abandoned", hasVoters: true, hasDeletes: true, run: runReissuingGenerationIsAbandoned},
 }
@@ -108,12 +108,14 @@ func runReissuingGenerationIsAbandoned(s *script, r1, r2, r3 *node) {
 func runLateCommitFollowsDelete(s *script, r1, r2, r3 *node) {
 	late := s.createInsertInto("3")
 	late.window = manifest.Window{Count: 100}
+	backup := s.backUpEtcd()
 	s.journalAtLeaderOnly(late)
 	r1.crash()
-	s.wipeRegistry("")
+	r3.crash()
+	s.restoreEtcdAtSameTerm(backup, true) // The next epoch starts uncertain, so nothing proves that the insert was not saved.
+	r3.start()
 	s.elect(r2, r3)
 	s.execute(fmt.Sprint(deleteStatement, int(late.number)%personCount))
-	s.advanceCheckpoint()
 	s.connectAll()
 	r1.start()
 	s.waitForSync(r2, r1, r3)

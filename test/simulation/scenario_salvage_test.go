@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
@@ -12,6 +13,8 @@ var salvageScenarios = []scenario{
 	{name: "unacknowledged-insert-stays-absent", run: runUnacknowledgedInsertStaysAbsent},
 	{name: "sibling-dropped-on-abandoned-branch", run: runSiblingDroppedOnAbandonedBranch},
 	{name: "refused-replay-is-last-copy", holdsInserts: true, run: runRefusedReplayIsLastCopy},
+	{name: "last-copy-follows-unlogged-block", holdsInserts: true, run: runLastCopyFollowsUnloggedBlock},
+	{name: "unacknowledged-insert-after-trim", adjustLimits: useFrequentCheckpoints, holdsInserts: true, run: runUnacknowledgedInsertAfterTrim},
 	{name: "retry-dropped-in-other-partition", holdsInserts: true, run: runRetryDroppedInOtherPartition},
 	{name: "replay-after-drop", run: runReplayAfterDrop},
 	{name: "replay-after-ttl-drop", run: runReplayAfterTTLDrop},
@@ -110,6 +113,18 @@ func runUnacknowledgedInsertStaysAbsent(s *script, r1, r2, r3 *node) {
 	s.checkCopies(abandoned, "3", 0)
 }
 
+// The leader of that insert returns only after a checkpoint has replaced the start of the next epoch.
+func runUnacknowledgedInsertAfterTrim(s *script, r1, r2, r3 *node) {
+	abandoned := abandonInsert(s, r2, r3, "3")
+	for range 30 {
+		s.saveNew("2")
+	}
+	s.connectAll()
+	s.waitForSync(r2, r1, r3)
+	s.checkCopies(abandoned, "3", 0)
+	s.checkHeld(r1, replay.Unlogged)
+}
+
 // r1 has deleted one file of a saved insert, because the abandoned branch has dropped its partition. The other returns without an operator.
 func runSiblingDroppedOnAbandonedBranch(s *script, r1, r2, r3 *node) {
 	r3.crash()
@@ -125,9 +140,22 @@ func runSiblingDroppedOnAbandonedBranch(s *script, r1, r2, r3 *node) {
 // r2 has staged a replay whose ticket then ends without an entry, while every logged copy of those rows is destroyed.
 func runRefusedReplayIsLastCopy(s *script, r1, r2, r3 *node) {
 	saved := s.saveNew("3")
+	voidBesideRefusedReplay(s, r1, r2, r3, saved, saved.getBlock().ID)
+}
+
+// The name of that staged file has a block ID which no entry has logged.
+func runLastCopyFollowsUnloggedBlock(s *script, r1, r2, r3 *node) {
+	saved := s.saveNew("3")
+	s.forceCampaign(r1) // A staged file of the same epoch and content would supply the part.
+	s.runFor(electionTime)
+	s.waitForLeader(r1)
+	voidBesideRefusedReplay(s, r1, r2, r3, saved, s.createInsertInto("3").getBlock().ID)
+}
+
+func voidBesideRefusedReplay(s *script, r1, r2, r3 *node, saved *insert, firstBlockID schema.BlockID) {
 	s.waitForMerges(r1, r2, r3)
 	ticket, records := s.reserveNewBlock("3", false).Ticket, r1.listPartFiles()[0].records
-	r2.deliver(r2.process, func() { r2.addStagedFile(ticket, records) })
+	r2.deliver(r2.process, func() { r2.addStagedBlock(ticket, records, firstBlockID) })
 	destroyRows(saved.getKey(0, 0), r1, r2, r3)
 	r2.deliver(r2.process, r2.checkFiles)
 	s.forceCampaign(r1)

@@ -50,6 +50,9 @@ type Inventory struct {
 	// isStagedCheckDue makes the next Reconcile look for staged files that are expired, or can supply a missing part.
 	isStagedCheckDue bool
 	firstTicket      manifest.Ticket // A lower bound of the tickets of the staged files.
+	// voidedAt is the manifest's at the last Reconcile, and stagedBeforeVoid has the staged files from when that changed.
+	voidedAt         uint64
+	stagedBeforeVoid map[StagedFile]bool
 }
 
 type partition struct {

@@ -33,6 +33,7 @@ type Conditions struct {
 
 // Reconcile compares the invalidated partitions with state.
 func (v *Inventory) Reconcile(state *manifest.Manifest, conditions Conditions) {
+	v.observeVoid(state)
 	if v.checkStagedFiles(state); len(v.dirty) == 0 {
 		return
 	}
@@ -61,6 +62,17 @@ func (v *Inventory) Reconcile(state *manifest.Manifest, conditions Conditions) {
 	v.reconciliationCount++
 	clear(v.dirty)
 	clear(v.heldEntries)
+}
+
+// observeVoid records which staged files can precede the last void of state. After a restart, those are all of its epoch or an earlier one.
+func (v *Inventory) observeVoid(state *manifest.Manifest) {
+	if v.voidedAt == state.VoidedAt {
+		return
+	}
+	v.voidedAt, v.stagedBeforeVoid = state.VoidedAt, map[StagedFile]bool{}
+	for _, staged := range v.ListStagedFiles() {
+		v.stagedBeforeVoid[staged] = staged.Ticket.Epoch <= state.GetEpoch(state.VoidedAt)
+	}
 }
 
 // cacheBlockWrites makes find read the records of an ID once. The staged files of hundreds of partitions can share it.
@@ -332,7 +344,7 @@ func (r *reconciliation) expireStaged() (hasActivated bool) {
 		case staged.Ticket.Epoch < r.state.RebuiltIn:
 			// The journals that could tell whether it was saved are lost.
 			r.actions.OnlyStaged = append(r.actions.OnlyStaged, staged.FileName())
-		case !isLogged && (staged.Ticket.Epoch < r.state.ForcedIn || r.hasVoidAfter(indexed)):
+		case !isLogged && (staged.Ticket.Epoch < r.state.ForcedIn || r.mayHaveVoidedRows(staged, indexed)):
 			r.actions.Unlogged = append(r.actions.Unlogged, staged.FileName())
 		case !isLogged && len(r.local.missing) > 0:
 			return false // A refused replay or retry can have the last copy of the missing rows.
@@ -344,12 +356,13 @@ func (r *reconciliation) expireStaged() (hasActivated bool) {
 	return hasActivated
 }
 
-// hasVoidAfter reports whether the partition has voided rows, and the last void follows one of writes. Those are the records of
-// the first block ID of a staged file. Its name lacks the other IDs, so only salvage can tell whether it has voided rows.
-func (r *reconciliation) hasVoidAfter(writes []manifest.BlockWrite) bool {
-	return r.hasVoidWithin(0, r.state.VoidedAt) && slices.ContainsFunc(writes, func(write manifest.BlockWrite) bool {
+// mayHaveVoidedRows reports whether the partition has voided rows, and the last void follows staged or one of writes. Those are the
+// records of its first block ID. Its name lacks the other IDs, so only salvage can tell whether it has voided rows.
+func (r *reconciliation) mayHaveVoidedRows(staged StagedFile, writes []manifest.BlockWrite) bool {
+	precedesVoid := func(write manifest.BlockWrite) bool {
 		return cmp.Or(write.MinIndex, write.Position.Index) < r.state.VoidedAt
-	})
+	}
+	return r.hasVoidWithin(0, r.state.VoidedAt) && (r.stagedBeforeVoid[staged] || slices.ContainsFunc(writes, precedesVoid))
 }
 
 func (r *reconciliation) hasVoidWithin(minIndex, maxIndex uint64) bool {

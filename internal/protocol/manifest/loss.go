@@ -1,5 +1,7 @@
 package manifest
 
+import "slices"
+
 // A home of a token that has given up rows can call one of them absent, so that another home stores it. A later forced restore must not
 // return those rows unasked. The catalog therefore records a position after each such loss, before the shard answers a lookup.
 
@@ -15,4 +17,23 @@ func (m *Manifest) HasUnrecordedLoss(table *Table) bool {
 // LacksRecordedLoss reports whether the history, which a forced restore has adopted, can have rows that an earlier one had given up.
 func (m *Manifest) LacksRecordedLoss(table *Table) bool {
 	return table.LossPosition != Position{} && (!m.Contains(table.LossPosition) || table.LossPosition.Epoch < m.RebuiltIn)
+}
+
+// GetForcedIndex returns the index of the last epoch start that has assumed a replica lost, or 0. A replica with less Progress has not rejoined.
+func (m *Manifest) GetForcedIndex() uint64 {
+	if index := slices.IndexFunc(m.Epochs, func(start Position) bool { return start.Epoch == m.ForcedIn }); index >= 0 {
+		return m.Epochs[index].Index
+	}
+	return 0
+}
+
+// ListRejoinedReplicas returns all replicas but those that the log does not show to have journaled the last forced restore.
+func (m *Manifest) ListRejoinedReplicas() (rejoined ReplicaSet) {
+	forcedIndex := m.GetForcedIndex()
+	for replica, progress := range m.Progress {
+		if progress.Journaled >= forcedIndex {
+			rejoined = rejoined.With(replica)
+		}
+	}
+	return rejoined
 }

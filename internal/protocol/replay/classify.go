@@ -20,7 +20,7 @@ type Evidence uint8
 const (
 	// Logged: an entry has named the file, so its inserts were not refused, and can have been acknowledged.
 	Logged Evidence = iota
-	// OnlyStaged: no entry that names the file has survived.
+	// OnlyStaged: no entry that names the file has survived, or nothing suggests that its entry was committed.
 	OnlyStaged
 	// NeverAcknowledged: the log has every committed entry of the file's epoch, and none names it.
 	NeverAcknowledged
@@ -34,6 +34,8 @@ func GetEvidence(group *replication.Group, formerName string, isOnlyStaged bool)
 		return OnlyStaged
 	case isStaged && !group.MayHaveCommitted(staged.Ticket):
 		return NeverAcknowledged
+	case isStaged && group.HasTrimmedEpoch(staged.Ticket.Epoch) && IsLateCommit(group.Manifest(), formerName):
+		return OnlyStaged // No flag has given up an entry since, so its client has probably seen no success, and can have used another token.
 	}
 	return Logged
 }

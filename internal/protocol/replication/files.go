@@ -26,6 +26,24 @@ func (g *Group) SalvageFile(file inventory.File) { g.inventory.SalvageFile(file)
 type salvageState struct {
 	pendingCount int
 	minEpoch     manifest.Epoch // Of the files since the directory was last empty.
+	hasHeldFiles bool
+}
+
+// SetHeldFiles reports whether the replica has files with inserts that wait for an operator.
+func (g *Group) SetHeldFiles(hasHeldFiles bool) { g.salvage.hasHeldFiles = hasHeldFiles }
+
+// mayLackRows reports whether a leader's history has given up rows that can still return: from a replica that has not rejoined, a
+// pending salvage or a held file.
+func (g *Group) mayLackRows() bool {
+	if !g.manifest.HasLoss() {
+		return false
+	}
+	for replica := range g.leadership.followers {
+		if replica != g.config.Replica && g.isResponsive(replica) && g.leadership.followers[replica].report.HasHeldFiles {
+			return true
+		}
+	}
+	return g.salvage.hasHeldFiles || g.maySalvageRows()
 }
 
 // AddSalvageFiles reports files that have entered the salvage directory, by their former names.
@@ -87,3 +105,6 @@ func (g *Group) MayHaveCommitted(ticket manifest.Ticket) bool {
 	}
 	return previousEpoch != ticket.Epoch
 }
+
+// HasTrimmedEpoch reports whether a checkpoint has replaced the entry that followed epoch, so that MayHaveCommitted has no evidence.
+func (g *Group) HasTrimmedEpoch(epoch manifest.Epoch) bool { return epoch < g.log.base.Position.Epoch }

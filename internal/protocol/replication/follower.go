@@ -203,7 +203,7 @@ func (g *Group) completeReport(report Report) Report {
 	g.reconcile()
 	g.reportSequence++
 	report.Sequence, report.Gaps, report.SalvageCount = g.reportSequence, g.listGaps(), g.salvage.pendingCount
-	report.MinSalvageEpoch = g.salvage.minEpoch
+	report.MinSalvageEpoch, report.HasHeldFiles = g.salvage.minEpoch, g.salvage.hasHeldFiles
 	return report
 }
 

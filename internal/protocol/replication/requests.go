@@ -122,6 +122,8 @@ type Reply struct {
 	// NeedsRegistryCheck accompanies the refusal of a Read that one follower has confirmed. Position is valid if a
 	// later read of the registry passes registry.Guard.ConfirmsPosition.
 	NeedsRegistryCheck bool `cbor:"57,keyasint,omitempty"`
+	// MayLackRows accompanies the Position of a Read if a forced restore has given up rows that salvage can still return.
+	MayLackRows bool `cbor:"120,keyasint,omitempty"`
 }
 
 // Submit starts request. Exactly one Reply with id follows.

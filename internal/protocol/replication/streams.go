@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"slices"
-
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/stream"
@@ -25,10 +23,7 @@ func (g *Group) DescribeStreams(selector stream.Selector) *stream.Snapshot {
 
 // maySalvageRows reports whether a replica has files to salvage, or has not journaled the last forced epoch start.
 func (g *Group) maySalvageRows() bool {
-	var forcedIndex uint64
-	if index := slices.IndexFunc(g.manifest.Epochs, func(start manifest.Position) bool { return start.Epoch == g.manifest.ForcedIn }); index >= 0 {
-		forcedIndex = g.manifest.Epochs[index].Index
-	}
+	forcedIndex := g.manifest.GetForcedIndex()
 	for replica := range g.leadership.followers {
 		follower := &g.leadership.followers[replica]
 		if follower.known.Journaled < forcedIndex || g.isResponsive(replica) && follower.report.SalvageCount > 0 {

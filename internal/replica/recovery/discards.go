@@ -15,6 +15,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 )
@@ -34,6 +35,8 @@ var DiscardsMethod = peer.NewStreamMethod[string]("replica.discarded-keys")
 // The list also has the getReplayKey of each queued share that an operator has replayed.
 type discardList struct {
 	ShareKeys []uint64 `json:"share_keys"`
+	// PeerKeys are copies of the peers' lists, so that a discard outlives the disks that have run it. They give up no file of this replica.
+	PeerKeys []uint64 `json:"peer_keys,omitempty"`
 }
 
 // getShareKey identifies one attempt of a share in every file that has it. The result is stored.
@@ -53,57 +56,102 @@ func (g *Salvager) getReplayKey(file *replay.File, insert replay.Insert) uint64 
 	return xxh3.HashStringSeed("replayed", g.getCopyKey(file, insert))
 }
 
+func (g *Salvager) readDiscardList() (list discardList, err error) {
+	if err = durable.ReadJSON(g.FS, g.DiscardListPath, &list); errors.Is(err, fs.ErrNotExist) {
+		return list, nil
+	}
+	return list, err
+}
+
+func makeKeySet(lists ...[]uint64) map[uint64]bool {
+	isListed := map[uint64]bool{}
+	for _, key := range slices.Concat(lists...) {
+		isListed[key] = true
+	}
+	return isListed
+}
+
 func (g *Salvager) readDiscardedKeys() (map[uint64]bool, error) {
-	var list discardList
-	if err := durable.ReadJSON(g.FS, g.DiscardListPath, &list); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	isDiscarded := make(map[uint64]bool, len(list.ShareKeys))
-	for _, key := range list.ShareKeys {
-		isDiscarded[key] = true
-	}
-	return isDiscarded, nil
+	list, err := g.readDiscardList()
+	return makeKeySet(list.ShareKeys), err
 }
 
 // addDiscardedKeys runs under passLock.
 func (g *Salvager) addDiscardedKeys(keys []uint64) error {
-	var list discardList
-	if err := durable.ReadJSON(g.FS, g.DiscardListPath, &list); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	return g.extendDiscardList(discardList{ShareKeys: keys})
+}
+
+// extendDiscardList runs under passLock.
+func (g *Salvager) extendDiscardList(added discardList) error {
+	list, err := g.readDiscardList()
+	if err != nil {
 		return err
 	}
-	previousCount := len(list.ShareKeys)
-	if list.ShareKeys = slices.Compact(slices.Sorted(slices.Values(append(list.ShareKeys, keys...)))); len(list.ShareKeys) == previousCount {
+	isOwn := makeKeySet(list.ShareKeys, added.ShareKeys)
+	isCopied := makeKeySet(list.PeerKeys, added.PeerKeys)
+	maps.DeleteFunc(isCopied, func(key uint64, _ bool) bool { return isOwn[key] })
+	if len(isOwn) == len(list.ShareKeys) && len(isCopied) == len(list.PeerKeys) {
 		return nil
 	}
-	return durable.WriteJSON(g.FS, g.DiscardListPath, list)
+	return durable.WriteJSON(g.FS, g.DiscardListPath, discardList{ShareKeys: slices.Sorted(maps.Keys(isOwn)), PeerKeys: slices.Sorted(maps.Keys(isCopied))})
 }
 
 // HandleDiscards serves DiscardsMethod.
 func (g *Salvager) HandleDiscards(stream *peer.Stream) error {
-	isDiscarded, err := g.readDiscardedKeys()
-	for keys := range slices.Chunk(slices.Collect(maps.Keys(isDiscarded)), maxKeysPerMessage) {
+	list, err := g.readDiscardList()
+	for keys := range slices.Chunk(slices.Concat(list.ShareKeys, list.PeerKeys), maxKeysPerMessage) {
 		err = errors.Join(err, stream.Send(keys))
 	}
 	return err
 }
 
-// loadDiscards sets history.WasDiscarded. This disk can have missed a discard, so it fails unless a peer answers.
-func (p *salvagePass) loadDiscards(ctx context.Context) error {
+// startDiscardCopy copies the lists of the peers once in each process, because its disk can be new or old. It runs under the mutex.
+func (g *Salvager) startDiscardCopy() {
+	if g.hasStartedDiscardCopy || !g.Machine.Manifest().HasLoss() || g.FormatVersion.Get() < clusterformat.Version5 {
+		return
+	}
+	g.hasStartedDiscardCopy = true
+	g.Group.StartTask(func(ctx context.Context) {
+		for pause := minReviewPause; g.copyPeerKeys(ctx) != nil && wait.Sleep(ctx, pause); {
+			pause = min(2*pause, maxReviewPause)
+		}
+	})
+}
+
+// copyPeerKeys stores what the peers answer, and fails unless both do.
+func (g *Salvager) copyPeerKeys(ctx context.Context) error {
+	keys, fetchError := g.fetchPeerKeys(ctx, manifest.AllReplicas)
+	if err := g.passLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer g.passLock.Release(1)
+	err := g.extendDiscardList(discardList{PeerKeys: keys})
+	g.logFailure("store the discarded inserts of the peers", err)
+	return errors.Join(fetchError, err)
+}
+
+// loadDiscards sets history.WasDiscarded for files. This disk and that of one peer can both have missed a discard. So unless no file
+// can be written, it needs each peer, except one that a forced restore has given up.
+func (p *salvagePass) loadDiscards(ctx context.Context, files []*replay.File) error {
 	if p.FormatVersion.Get() < clusterformat.Version4 {
 		return nil // No discard precedes the finalization.
 	}
-	isDiscarded, err := p.readDiscardedKeys()
+	list, err := p.readDiscardList()
 	if err != nil {
 		return err
 	}
-	isDiscardedByPeer, err := p.fetchPeerKeys(ctx)
-	maps.Copy(isDiscarded, isDiscardedByPeer)
+	var required manifest.ReplicaSet
+	if slices.ContainsFunc(files, func(file *replay.File) bool { return file.Evidence != replay.NeverAcknowledged }) {
+		p.Group.RunLocked(func() { required = p.Machine.Manifest().ListRejoinedReplicas() })
+	}
+	peerKeys, err := p.fetchPeerKeys(ctx, required)
+	isDiscarded := makeKeySet(list.ShareKeys, list.PeerKeys, peerKeys)
 	p.history.WasDiscarded = func(share replay.Share) bool { return isDiscarded[getShareKey(share.File, share.Insert)] }
 	return err
 }
 
-// fetchPeerKeys returns the keys in the discardList of each peer that answers. It fails if none does.
-func (g *Salvager) fetchPeerKeys(ctx context.Context) (map[uint64]bool, error) {
+// fetchPeerKeys returns the keys in the discardList of each peer that answers. It fails if none does, or one of required does not.
+func (g *Salvager) fetchPeerKeys(ctx context.Context, required manifest.ReplicaSet) ([]uint64, error) {
 	peers := slices.Delete(slices.Clone(g.NodeNames[:]), g.Replica, g.Replica+1)
 	peerKeys := make([][]uint64, len(peers))
 	errs := wait.RunAll(len(peers), len(peers), func(index int) error {
@@ -112,14 +160,13 @@ func (g *Salvager) fetchPeerKeys(ctx context.Context) (map[uint64]bool, error) {
 			return err
 		})
 	})
-	if !slices.Contains(errs, nil) {
-		return nil, fmt.Errorf("no peer has listed the discarded inserts: %w", errors.Join(errs...))
+	keys := slices.Concat(peerKeys...)
+	for index, name := range peers {
+		if errs[index] != nil && (required.Has(slices.Index(g.NodeNames[:], name)) || !slices.Contains(errs, nil)) {
+			return keys, fmt.Errorf("%s has not listed the discarded inserts; start it, on an empty disk if its own is lost: %w", name, errs[index])
+		}
 	}
-	isListed := map[uint64]bool{}
-	for _, key := range slices.Concat(peerKeys...) {
-		isListed[key] = true
-	}
-	return isListed, nil
+	return keys, nil
 }
 
 func (g *Salvager) fetchDiscardedKeys(ctx context.Context, nodeName string) (keys []uint64, err error) {

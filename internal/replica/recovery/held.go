@@ -42,6 +42,17 @@ func (g *Salvager) ListHeldFiles() (names []string) {
 // CountHeldFiles returns the number of files that wait for an operator.
 func (g *Salvager) CountHeldFiles() int { return len(g.listHeldNames()) }
 
+// reportHeldFiles tells the machine whether any file is held, and returns that.
+func (g *Salvager) reportHeldFiles(ctx context.Context) (hasHeldFiles bool) {
+	g.reportMutex.Lock()
+	defer g.reportMutex.Unlock()
+	if hasHeldFiles = g.CountHeldFiles() > 0; hasHeldFiles != g.hasReportedHeldFiles {
+		g.hasReportedHeldFiles = hasHeldFiles
+		_ = g.Group.PostAndWait(context.WithoutCancel(ctx), func() { g.Machine.SetHeldFiles(hasHeldFiles) }) // An error means that the group has stopped.
+	}
+	return hasHeldFiles
+}
+
 // ScheduleReview starts the reviews of the held files, which continue while there are any. It does not block.
 // A review removes the files whose inserts a retry, another replica or a drop has settled, and copies the others to the peers.
 func (g *Salvager) ScheduleReview() {
@@ -71,7 +82,7 @@ func (g *Salvager) runReviews(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if g.Group.RunLocked(func() {}); g.CountHeldFiles() == 0 { // The moves that the machine has decided are done then.
+		if g.Group.RunLocked(func() {}); !g.reportHeldFiles(ctx) { // The moves that the machine has decided are done then.
 			return
 		}
 		var held *heldSet
@@ -111,7 +122,8 @@ func (p *salvagePass) openHeldFiles(ctx context.Context) (*heldSet, error) {
 	held := &heldSet{discardedKeys: map[uint64]bool{}, hasDiscardedShare: map[*replay.File]bool{}}
 	names, isListedByPeer := p.listHeldNames(), map[uint64]bool(nil)
 	if slices.ContainsFunc(names, func(name string) bool { return manifest.GetQueuedHome(parseSalvageName(name).Partition) != 0 }) {
-		isListedByPeer, err = p.fetchPeerKeys(ctx) // This replica can have missed a replay.
+		peerKeys, err := p.fetchPeerKeys(ctx, 0) // This replica can have missed a replay.
+		isListedByPeer = makeKeySet(peerKeys)
 		p.logFailure("ask the peers for the replays of queued inserts", err)
 	}
 	for _, name := range names {

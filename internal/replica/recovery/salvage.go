@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,10 +38,14 @@ type Salvager struct {
 	// reviewWakeup has an element if the held files have changed since their last review.
 	reviewWakeup chan struct{}
 	isReviewing  atomic.Bool
+	// reportMutex orders the calls of reportHeldFiles, and guards hasReportedHeldFiles.
+	reportMutex          sync.Mutex
+	hasReportedHeldFiles bool
 
 	// The mutex guards the other fields.
-	lastError error // Of the last attempt.
-	isRunning bool
+	lastError             error // Of the last attempt.
+	isRunning             bool
+	hasStartedDiscardCopy bool
 }
 
 // NewSalvager returns the salvager of the replica in config.
@@ -55,7 +60,7 @@ func (g *Salvager) GetError() error { return g.lastError }
 
 // ObserveState starts one attempt to empty the salvage directory, if one is due. It runs under the mutex.
 func (g *Salvager) ObserveState() {
-	if g.isRunning || !g.Machine.CanSalvage() {
+	if g.startDiscardCopy(); g.isRunning || !g.Machine.CanSalvage() {
 		return
 	}
 	fileCount := g.Machine.GetStatus().SalvageCount
@@ -109,7 +114,8 @@ func (g *Salvager) runPass(ctx context.Context, run func(*salvagePass) error) er
 		return fmt.Errorf("wait for the replica to apply the log of a leader: %w", err)
 	}
 	defer p.close()
-	if p.table.Seal != nil { // The drop that follows would remove rows that the views lack.
+	defer g.reportHeldFiles(ctx) // Before FinishSalvage, so that no read between the two is unmarked.
+	if p.table.Seal != nil {     // The drop that follows would remove rows that the views lack.
 		return errcode.New(errcode.TableIsReadOnly, "a partition of the table is being dropped or detached; retry later")
 	}
 	p.isVersionExact, p.salvageTable = true, p.history.Table // The visibility of the files holds for this version only.
@@ -159,7 +165,7 @@ func (p *salvagePass) salvagePendingFiles(ctx context.Context) error {
 		}
 	}
 	if len(files) > 0 {
-		if err := p.loadDiscards(ctx); err != nil {
+		if err := p.loadDiscards(ctx, files); err != nil {
 			return err
 		}
 	}

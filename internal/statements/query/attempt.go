@@ -278,8 +278,8 @@ func (a *attempt) holdBlock(sizeBytes int, load func() (encodedBlock, error)) er
 
 // start is called when the replica has opened its snapshot.
 func (a *attempt) start(status fragmentStatus) error {
-	if status.IsStale && a.target.isStreamed {
-		if err := a.target.markStale(); err != nil {
+	if a.target.isStreamed {
+		if err := a.target.markResult(status); err != nil {
 			return err
 		}
 	}
@@ -303,10 +303,9 @@ func (a *attempt) deliverHeldResult(ctx context.Context) error {
 	}
 	a.pinSnapshot()
 	status := a.pollStatus()
-	if t.environment.RowsBeforeLimit.Add(status.RowsBeforeLimit); status.IsStale {
-		if err := t.markStale(); err != nil {
-			return err
-		}
+	t.environment.RowsBeforeLimit.Add(status.RowsBeforeLimit)
+	if err := t.markResult(status); err != nil {
+		return err
 	}
 	if a.bucketLease != nil {
 		t.exchange.addHolder(a.nodeName, a.bucketLease)

@@ -56,6 +56,7 @@ type execution struct {
 
 	mutex               sync.Mutex
 	isStale             bool
+	mayLackRows         bool        // It marks the result like isStale, but the query still waits for queued inserts.
 	isHeaderSent        atomic.Bool // It is set under mutex.
 	tableNames          []sql.TableName
 	unreadDistributions []*distribution // They are built and have not begun to run.
@@ -112,7 +113,7 @@ func (x *execution) getStatistics() Statistics {
 	defer x.mutex.Unlock()
 	return Statistics{
 		ReadRows: x.counters.ReadRows.Load(), ReadBytes: x.counters.ReadBytes.Load(), ResultRows: x.resultRows.Load(),
-		PeakMemoryBytes: x.environment.Memory.GetPeakBytes(), Stale: x.isStale, TableNames: slices.Clone(x.tableNames),
+		PeakMemoryBytes: x.environment.Memory.GetPeakBytes(), Stale: x.isStale || x.mayLackRows, TableNames: slices.Clone(x.tableNames),
 	}
 }
 
@@ -120,10 +121,28 @@ func (x *execution) getStatistics() Statistics {
 func (x *execution) markStale() error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if x.isHeaderSent.Load() && !x.isStale {
+	if x.isHeaderSent.Load() && !x.isStale && !x.mayLackRows {
 		return errcode.New(errcode.AllReplicasAreStale, "only stale data is left, but the result has begun and is not marked stale")
 	}
 	x.isStale = true
+	return nil
+}
+
+// markResult records what the status of a fragment, whose rows the result uses, says about their completeness.
+func (x *execution) markResult(status fragmentStatus) error {
+	if status.IsStale {
+		return x.markStale()
+	}
+	if !status.MayLackRows {
+		return nil
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.isHeaderSent.Load() && !x.isStale && !x.mayLackRows {
+		return errcode.New(errcode.AllReplicasAreStale, "a shard can lack rows since a forced restore, but the result has begun and is not marked stale; "+
+			"follow `lodestone status`, or read the present rows with select_sequential_consistency = 1")
+	}
+	x.mayLackRows = true
 	return nil
 }
 
@@ -138,7 +157,7 @@ func (x *execution) beginOutput() (isStale bool) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.isHeaderSent.Store(true)
-	return x.isStale
+	return x.isStale || x.mayLackRows
 }
 
 // FindVirtualFields implements plan.Host.

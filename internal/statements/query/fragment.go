@@ -85,6 +85,7 @@ func splitAggregate(steps []plan.Step) ([]plan.Step, *plan.Aggregate) {
 type fragmentStatus struct {
 	IsStarted           bool // The snapshot is open.
 	IsStale             bool
+	MayLackRows         bool          `cbor:",omitempty"` // See part.Snapshot.
 	HasWaited           bool          `cbor:",omitempty"` // For memory or for other nodes, so its duration says nothing about the replica.
 	State               snapshotState // Valid if IsStarted.
 	ReadRows, ReadBytes uint64
@@ -102,6 +103,7 @@ type fragmentRun struct {
 	counters                      scan.Counters
 	isStarted, isStale, isScanned atomic.Bool
 	isWaitingForDisk, hasWaited   atomic.Bool
+	mayLackRows                   atomic.Bool
 	foundRowCount                 atomic.Int64
 	state                         atomic.Pointer[snapshotState]
 	queueReport                   atomic.Pointer[insertqueue.Report] // Until it is sent.
@@ -119,7 +121,7 @@ func (r *fragmentRun) getStatus() fragmentStatus {
 		r.counters.Steps.Add(1) // Work that needs only the CPU is not stuck, and would take as long on another replica.
 	}
 	status := fragmentStatus{
-		IsStarted: r.isStarted.Load(), IsStale: r.isStale.Load(), HasWaited: r.hasWaited.Load(),
+		IsStarted: r.isStarted.Load(), IsStale: r.isStale.Load(), MayLackRows: r.mayLackRows.Load(), HasWaited: r.hasWaited.Load(),
 		ReadRows: r.counters.ReadRows.Load(), ReadBytes: r.counters.ReadBytes.Load(), Steps: r.counters.Steps.Load(),
 		RowsBeforeLimit: r.environment.RowsBeforeLimit.Load(), FoundRowCount: r.foundRowCount.Load(),
 	}

@@ -7,6 +7,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -160,5 +161,7 @@ func (r *fragmentRun) recordState(snapshot *part.Snapshot) error {
 	}
 	r.state.Store(actual)
 	r.isStale.Store(snapshot.Stale && expected == nil) // The earlier read has reported the staleness of this state.
+	// A read that forbids stale data has every row of the history that the operator has chosen. It would otherwise fail until the salvage.
+	r.mayLackRows.Store(snapshot.MayLackRows && r.fragment.Session.Settings.GetStaleReads() != settings.StaleReadsNever)
 	return nil
 }

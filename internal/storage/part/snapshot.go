@@ -140,6 +140,8 @@ type Snapshot struct {
 	Stale         bool
 	Release       func()
 	ReportCorrupt func(*File, error)
+	// MayLackRows says that the snapshot is current, but that a forced restore has given up rows which salvage can still return.
+	MayLackRows bool
 	// ReportFailedDefault is the field of Reader. It can be nil.
 	ReportFailedDefault func(FailedRow)
 	// KeyBounds, if not nil, is shared by snapshots whose Partitions have the same IDs and bounds.
