@@ -113,6 +113,34 @@ func TestDroppedRowsThatViewLacksAreHeld(t *testing.T) {
 	f.requireCounts("[(0,2),(1,2)]", "0")
 }
 
+// Batch 0 has lost a partition to a drop, and batch 1 its only one to the TTL. No part file has a record of those rows.
+func TestViewDoesNotCountRetryAfterLossOfJournals(t *testing.T) {
+	t.Parallel()
+	f := startViewFixture(t, "TTL toDateTime(if(batch = 1, 1000000000, 4000000000))")
+	const expired = "INSERT INTO source SETTINGS insert_shard_id = 1, insert_deduplication_token = 'expired' VALUES (1, 3)"
+	f.query(f.holder, expired)
+	f.query(f.holder, "ALTER TABLE source DROP PARTITION 1")
+	f.query(f.holder, archiveView)
+	f.survivor.WaitForResult(t, countSourceRows, "1")
+	for _, node := range f.Nodes {
+		f.query(node, "SYSTEM SYNC REPLICA source")
+	}
+	killNodes(f.Nodes...)
+	f.startWithoutJournals()
+	f.requireCommand("restore --from-parts --void-missing --keep-unproven", 0) // Shard 2 has no rows.
+	for _, retry := range []string{buildViewInsert(0), expired} {
+		_, err := f.holder.ExecuteWithRetries(t, client.Request{Query: retry})
+		require.Contains(t, fmt.Sprint(err), "has lost the record of which such inserts the materialized views have counted")
+	}
+	f.query(f.holder, "INSERT INTO source SETTINGS insert_deduplication_token = 'new' VALUES (2, 2), (2, 4)")
+	f.query(f.holder, "INSERT INTO source SETTINGS insert_shard_id = 1, insert_deduplicate = 0 VALUES (1, 3)")
+	f.query(f.holder, "ALTER TABLE source DROP PARTITION 1")
+	f.query(f.holder, buildViewInsert(3))
+	if actual, expected := f.query(f.survivor, countViewRows), "[(0,2),(1,2),(2,2),(3,2)]"; actual != expected {
+		t.Errorf("the view has %s, expected %s", actual, expected)
+	}
+}
+
 // missArchive returns the survivor to a disk from before batch 1 and its archive.
 func (f viewFixture) missArchive() {
 	f.t.Helper()

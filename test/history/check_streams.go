@@ -18,6 +18,7 @@ func checkStreams(history *History) (violations []Violation) {
 	for _, answer := range history.StreamAnswers {
 		answers[answer.Stream] = append(answers[answer.Stream], answer)
 		isOverlap := answer.Code == errcode.DuplicateDataPart && answer.Sent != OffsetRange{} ||
+			answer.Code == errcode.BadArguments && answer.Consumed != OffsetRange{} && countVoidedRows(history, streamTableName, answer.End) > 0 ||
 			answer.IsInPartialBatch && slices.ContainsFunc(history.DataLossFaults, func(fault DataLossFault) bool { return fault.Kind != NoLoss && fault.Start < answer.End })
 		if answer.Code != 0 && answer.Code != errcode.NetworkError && !answer.HasRetryableStatus && !isOverlap {
 			report(ErrorsAreRetryable, "offsets %v of stream %d: %s", answer.Sent, answer.Stream, answer.Operation)

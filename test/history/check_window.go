@@ -9,7 +9,8 @@ import (
 
 // isAmbiguousRepeat reports whether the server has refused an insert without a token, and stated that it has equal rows.
 func (o Operation) isAmbiguousRepeat() bool {
-	return o.Code == errcode.IncorrectData && strings.Contains(o.Message, "equal rows are saved already")
+	return o.Code == errcode.IncorrectData && strings.Contains(o.Message, "equal rows are saved already") ||
+		o.Code == errcode.BadArguments && strings.Contains(o.Message, "only some partitions of an equal insert")
 }
 
 // canHaveUncertainAge reports whether the batch of insert has no token, and --assume-lost or a loss of journals in its shard lies between

@@ -139,6 +139,9 @@ func (r *runner) sendStreamBatch(ctx context.Context, random *rand.Rand, p *prod
 	} else if gap, isOverlap := findRange(err, errcode.DuplicateDataPart, gapPattern); isOverlap {
 		answer.Consumed, err = OffsetRange{sent.From, gap.From}, nil
 		p.setGap(gap)
+	} else if gap, isVoided := findRange(err, errcode.BadArguments, gapPattern); isVoided {
+		answer.Consumed, err = OffsetRange{sent.From, gap.From}, nil
+		p.setGap(gap)
 	} else if partial, isPartial := findRange(err, errcode.IncorrectData, partialBatchPattern); isPartial && partial != sent {
 		answer.IsInPartialBatch, err = true, nil
 		p.mutex.Lock()

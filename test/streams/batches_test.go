@@ -290,3 +290,11 @@ func testTTL(f *fixture) {
 	f.node.WaitForResult(f.t, "SELECT count() FROM expiring", "0")
 	f.requireError(batch, errcode.DuplicateDataPart, "next_offset=10")
 }
+
+// The batch [0, 10) never reaches the cluster. It would be correct that next_offset is 0, but the stream equals one that begins at 10.
+func TestExpectedFailureFailedFirstBatchLeavesNoGap(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	f.save("late", 10, 20)
+	f.requireResult(selectStream("first_offset, next_offset, gaps", "late"), "10\t20\t[]")
+}

@@ -248,6 +248,8 @@ func TestHeldBatchReturnsOffsetsWithoutRows(t *testing.T) {
 		node.MustExecuteWithRetries(t, client.Request{Query: "SYSTEM RESTART REPLICA events"})
 	}
 	f.waitForCommand("restore --void-missing --keep-unproven", 0, "")
+	f.requireError(buildBatch("s", 0, 15), errcode.BadArguments, "has given up rows of this batch")
+	f.requireError(buildBatch("s", 0, 14), errcode.DuplicateDataPart, "next_offset=15")
 	f.save("s", 15, 20)
 	f.startNodes(holder)
 	f.waitForCommand("salvage list", 2, `has the offsets [0, 10) of stream "s"`)

@@ -22,11 +22,11 @@ func DecideAt(state *manifest.Manifest, nowSeconds uint64, block manifest.Block,
 	} else {
 		match = matchUniqueID(state, block, indexed, pending)
 	}
+	if match.Refusal == manifest.AmbiguousBlock || mayRepeatDeletedRows(state, block, match.Live) {
+		return manifest.Verdict{Kind: manifest.AmbiguousBlock, HasLostRows: hasLostPartition(state, indexed, pending)}, nil
+	}
 	if match.Refusal != 0 {
 		return manifest.Verdict{Kind: match.Refusal, HasOtherSeed: match.HasOtherSeed}, nil
-	}
-	if mayRepeatDeletedRows(state, block, match.Live) {
-		return manifest.Verdict{Kind: manifest.AmbiguousBlock}, nil
 	}
 	saved := manifest.ListWrittenPartitions(match.Live)
 	verdict := manifest.Verdict{Kind: compareRows(block, match.Live, saved), Generation: match.Generation, OriginID: match.OriginID}
@@ -48,6 +48,25 @@ func DecideAt(state *manifest.Manifest, nowSeconds uint64, block manifest.Block,
 	verdict.ExpiredPartitions, verdict.HasMovedExpiredRows = findExpiredRows(state, now, block, match.Attempts, saved)
 	verdict.CountedPartitions, verdict.MayBeCounted = findCountedRows(state, block, match.Attempts, saved)
 	return verdict, existing
+}
+
+// hasLostPartition reports whether the newest of the equal inserts with rows lacks a partition that no known drop or expiry has removed.
+func hasLostPartition(state *manifest.Manifest, indexed, pending []manifest.BlockWrite) bool {
+	writes := append(state.ListLiveWrites(indexed), pending...)
+	if len(writes) == 0 || !state.HasLoss() {
+		return false
+	}
+	newest := slices.MaxFunc(writes, func(a, b manifest.BlockWrite) int { return a.Position.Compare(b.Position) })
+	for _, write := range indexed {
+		if lost := state.ListLostPartitions(write); state.HasRemovedRows(write) {
+			write.Partitions = slices.DeleteFunc(slices.Clone(write.Partitions), func(id string) bool { return slices.Contains(lost, id) })
+			writes = append(writes, write)
+		}
+	}
+	writes = slices.DeleteFunc(writes, func(write manifest.BlockWrite) bool {
+		return write.Generation != newest.Generation && !write.Keys.HasOriginOf(newest.Keys)
+	})
+	return len(manifest.ListWrittenPartitions(writes)) < int(newest.PartitionCount)
 }
 
 // findCountedRows returns the sorted partitions, other than saved, whose rows of block the views keep. See manifest.Verdict for mayBeCounted.

@@ -26,6 +26,8 @@ type Selection struct {
 	HasMovedExpiredRows bool
 	CountedPartitions   []string
 	MayBeCounted        bool
+	MayBeForgotten      bool
+	ForgottenPartitions []string
 	IsFenceInWindow     bool
 	SalvageLookupTicket manifest.Ticket
 	// MayBeWritten says that the outcome of an earlier commit with the block is unknown.
@@ -61,6 +63,7 @@ type Result struct {
 	Range             manifest.RangeRefusal
 	// MayBeWritten accompanies a refusal of a range that does not settle an earlier commit whose outcome is unknown.
 	MayBeWritten bool
+	HasLostRows  bool // See manifest.Verdict.
 }
 
 // Insertion saves blocks as one log entry. Each attempt is Reserve, Select, CreateCommit and HandleCommitReply.
@@ -109,6 +112,7 @@ func (i *Insertion) Select(grant replication.Reply) (selections []Selection) {
 				MayBeWritten: i.mayBeWritten[offset], OriginID: verdict.OriginID, ClockSeconds: grant.ClockSeconds, ReservedIndex: grant.ReservedIndex,
 				HasMovedExpiredRows: verdict.HasMovedExpiredRows, SalvageLookupTicket: grant.SalvageLookupTicket,
 				CountedPartitions: verdict.CountedPartitions, MayBeCounted: verdict.MayBeCounted,
+				MayBeForgotten: verdict.MayBeForgotten, ForgottenPartitions: verdict.ForgottenPartitions,
 			})
 		}
 	}
@@ -144,7 +148,9 @@ func (i *Insertion) CreateCommit(grant replication.Reply, parts []Part) *replica
 				IsReassigned: block.CheckedPosition != manifest.Position{},
 			})
 		case verdict.Kind == manifest.RefusedRange:
-			i.results[offset] = Result{Kind: RefusedRange, Range: verdict.Range, MayBeWritten: i.mayBeWritten[offset] && !verdict.Range.IsFinal()}
+			i.results[offset] = Result{
+				Kind: RefusedRange, Range: verdict.Range, MayBeWritten: i.mayBeWritten[offset] && !verdict.Range.IsFinal(), HasLostRows: verdict.HasLostRows,
+			}
 		case verdict.HasOtherSeed:
 			i.results[offset].Kind = OtherSeed
 		case verdict.Kind == manifest.ConflictBlock:
@@ -152,7 +158,7 @@ func (i *Insertion) CreateCommit(grant replication.Reply, parts []Part) *replica
 		case verdict.Kind == manifest.MovedBlock:
 			i.results[offset].Kind = Moved
 		case verdict.Kind == manifest.AmbiguousBlock:
-			i.results[offset].Kind = Ambiguous
+			i.results[offset] = Result{Kind: Ambiguous, HasLostRows: verdict.HasLostRows}
 		case verdict.Kind != manifest.NewBlock && !i.mayBeWritten[offset]: // A new block without a part has no rows.
 			i.results[offset].Kind = Duplicate
 		}

@@ -38,6 +38,21 @@ func (m *Manifest) HasRemovedRows(write BlockWrite) bool {
 		slices.ContainsFunc(write.Partitions, func(id string) bool { return m.isRemoved(write.GetRange(id)) })
 }
 
+// ListLostPartitions returns the partitions in which a void, and no drop or expiry, has removed the rows of write.
+func (m *Manifest) ListLostPartitions(write BlockWrite) (lost []string) {
+	if !m.HasRemovedRows(write) {
+		return nil
+	}
+	for _, id := range write.Partitions {
+		rows, partition := write.GetRange(id), m.Partitions[id]
+		isVoid := func(t Tombstone) bool { return t.Voided && rows.Overlaps(id, t.Min, t.Max) }
+		if tombstone, isFound := m.FindTombstone(id, rows.Max); partition != nil && m.isRemoved(rows) && (!isFound || tombstone.Voided) && slices.ContainsFunc(partition.Tombstones, isVoid) {
+			lost = append(lost, id)
+		}
+	}
+	return lost
+}
+
 // isRemoved reports whether a tombstone contains rows, or no single part does. The range of a merged file can
 // span the tombstone of other rows. Once a void has split it, the survivors get records of their own.
 func (m *Manifest) isRemoved(rows Range) bool {

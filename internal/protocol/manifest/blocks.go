@@ -253,6 +253,12 @@ type Verdict struct {
 	// views keep removed rows of which nothing tells whether, or in which partitions, the block has them.
 	CountedPartitions []string `cbor:"100,keyasint,omitempty"`
 	MayBeCounted      bool     `cbor:"101,keyasint,omitempty"`
+	// HasLostRows accompanies an AmbiguousBlock or a RefusedRange if a forced restore has given up rows of the saved insert.
+	HasLostRows bool `cbor:"120,keyasint,omitempty"`
+	// MayBeForgotten says that the views can keep an earlier attempt of which the index has no record: if the block has rows in
+	// ForgottenPartitions, or rows that the TTL covers. Only a reservation sets them, and Equal ignores them.
+	MayBeForgotten      bool     `cbor:"121,keyasint,omitempty"`
+	ForgottenPartitions []string `cbor:"122,keyasint,omitempty"`
 }
 
 // Equal reports whether both verdicts ask for the same writes.
@@ -260,5 +266,5 @@ func (v Verdict) Equal(other Verdict) bool {
 	return v.Kind == other.Kind && v.Generation == other.Generation && v.OriginID == other.OriginID && v.DetachedPartition == other.DetachedPartition &&
 		slices.Equal(v.SavedPartitions, other.SavedPartitions) && slices.Equal(v.ExpiredPartitions, other.ExpiredPartitions) &&
 		v.HasMovedExpiredRows == other.HasMovedExpiredRows && v.Range == other.Range && v.HasOtherSeed == other.HasOtherSeed &&
-		slices.Equal(v.CountedPartitions, other.CountedPartitions) && v.MayBeCounted == other.MayBeCounted
+		slices.Equal(v.CountedPartitions, other.CountedPartitions) && v.MayBeCounted == other.MayBeCounted && v.HasLostRows == other.HasLostRows
 }

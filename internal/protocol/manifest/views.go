@@ -73,3 +73,25 @@ func (m *Manifest) ListCountedPartitions(write BlockWrite) (counted, voided []st
 	}
 	return counted, voided
 }
+
+// MayHaveForgottenRows reports whether the views can keep removed inserts that the index would know at now, had the history not been
+// derived from part files. window is that of an insert without a token, or zero.
+func (m *Manifest) MayHaveForgottenRows(now InsertClock, window Window) bool {
+	loss := InsertClock{Seconds: m.RecordLossSeconds, Count: m.RecordLossCount}
+	return m.RebuiltIn != 0 && m.Views.UnknownBelow != 0 && CountedWindow.Includes(loss, now) && (window == Window{} || window.Includes(loss, now))
+}
+
+// ListForgottenPartitions returns the partitions that have had no rows since a drop by name, which the views have survived, and which
+// precedes a history from part files. Such a history pauses its streams, so StreamPause.Version is at least its first table version.
+func (m *Manifest) ListForgottenPartitions(table *Table) (ids []string) {
+	for _, operation := range table.ListOperationsAfter(m.Views.FirstVersion) {
+		switch partition := m.Partitions[operation.Partition]; {
+		case operation.Kind != DropPartition:
+		case operation.Version > m.StreamPause.Version:
+			ids = slices.DeleteFunc(ids, operation.AffectsRows)
+		case operation.Partition != "" && (partition == nil || len(partition.Parts) == 0):
+			ids = append(ids, operation.Partition)
+		}
+	}
+	return ids
+}

@@ -65,6 +65,7 @@ func (t *Tickets) Reserve(shard Shard, request *Request) (Grant, *Refusal) {
 		if !block.Stream.IsZero() && grant.Verdicts[index].Kind == manifest.NewBlock && !claims.Take(block.Stream) {
 			grant.Verdicts[index] = manifest.Verdict{Kind: manifest.RefusedRange, Range: manifest.RangeRefusal{Cause: manifest.UndecidedRange}}
 		}
+		markForgottenRows(shard, request, block, &grant.Verdicts[index])
 		if block.SourceEndOffset != 0 && grant.Verdicts[index].Kind != manifest.RefusedRange && len(t.sourceEndOffsets) < 2*stream.MaxStreamCount {
 			t.sourceEndOffsets[block.Stream.Name] = block.SourceEndOffset
 		}
@@ -89,6 +90,19 @@ func (t *Tickets) Reserve(shard Shard, request *Request) (Grant, *Refusal) {
 	grant.Ticket = manifest.Ticket{Epoch: t.epoch, Sequence: t.lastSequence}
 	grant.SalvageLookupTicket = manifest.Ticket{Epoch: t.epoch, Sequence: t.salvageLookupSequence}
 	return grant, nil
+}
+
+// markForgottenRows sets verdict.MayBeForgotten for a block that a client can repeat. The streams of such a history are paused instead.
+func markForgottenRows(shard Shard, request *Request, block manifest.Block, verdict *manifest.Verdict) {
+	if !shard.State.MayHaveForgottenRows(shard.State.GetClock(shard.ClockSeconds), block.Window) || shard.Table == nil {
+		return
+	}
+	if kind := identity.GetKind(block); kind == identity.Token || kind == identity.Content {
+		verdict.MayBeForgotten = true
+		verdict.ForgottenPartitions = slices.DeleteFunc(shard.State.ListForgottenPartitions(shard.Table), func(id string) bool {
+			return request.Partitions != nil && !slices.Contains(request.Partitions, id)
+		})
+	}
 }
 
 // deduplicateBlock deduplicates block against the applied entries and those in flight.

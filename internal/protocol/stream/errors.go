@@ -53,6 +53,12 @@ func NewRefusalError(table *schema.Table, offsets schema.StreamRange, refusal ma
 	return &RefusalError{Refusal: refusal, cause: errcode.New(code, "%s were not stored: %s", offsets, reason)}
 }
 
+// NewLostRowsError is the error for a manifest.RefusedRange with HasLostRows. Its code differs from OverlapCode, at which a producer continues.
+func NewLostRowsError(offsets schema.StreamRange, refusal manifest.RangeRefusal) error {
+	return errcode.New(errcode.BadArguments, "%s are consumed, but a forced restore has given up rows of this batch, and nothing was stored now: "+
+		"send the rows that the table lacks with an insert_deduplication_token, and then %s", offsets, describeGap(refusal.Gap))
+}
+
 func describeGap(gap schema.OffsetRange) string {
 	if gap.To == Unbounded || gap.IsEmpty() {
 		return fmt.Sprintf("resume at next_offset=%d", gap.From)

@@ -56,8 +56,19 @@ func (s Shard) Decide(block manifest.Block, byID manifest.Verdict, indexed []man
 		refusal.Cause = manifest.ConflictingRange
 	case refusal.Cause == manifest.OverlappingRange && refusal.Gap.From >= block.Stream.To && block.PartitionCount == 0:
 		return manifest.Verdict{Kind: manifest.DuplicateBlock}
+	case refusal.Cause == manifest.OverlappingRange && s.hasLostRows(block, byID, indexed):
+		return manifest.Verdict{Kind: manifest.RefusedRange, Range: refusal, HasLostRows: true}
 	}
 	return refuseRange(refusal)
+}
+
+// hasLostRows reports whether a void has removed a partition of this very batch, and nothing has returned it or reassigned offsets since.
+func (s Shard) hasLostRows(block manifest.Block, byID manifest.Verdict, indexed []manifest.BlockWrite) bool {
+	isAbsent := func(id string) bool { return !slices.Contains(byID.SavedPartitions, id) }
+	return !block.IsFromFile && slices.ContainsFunc(indexed, func(write manifest.BlockWrite) bool {
+		return write.HasContentOf(block.BlockIdentity) && write.Position.Index >= s.State.ReassignedAt &&
+			slices.ContainsFunc(s.State.ListLostPartitions(write), isAbsent)
+	})
 }
 
 func refuseRange(refusal manifest.RangeRefusal) manifest.Verdict {

@@ -116,6 +116,9 @@ func (c *Client) Insert(ctx context.Context, request InsertRequest) []Outcome {
 		result := i.decisions.GetResult(index)
 		if outcomes[index] = getOutcome(result); result.Kind == insertion.RefusedRange {
 			outcomes[index].Err = stream.NewRefusalError(request.Table, request.Blocks[index].Stream, result.Range)
+			if result.HasLostRows {
+				outcomes[index].Err = stream.NewLostRowsError(request.Blocks[index].Stream, result.Range)
+			}
 		}
 		if result.MayBeWritten {
 			outcomes[index].Err = errcode.New(errcode.UnknownStatusOfInsert, "an earlier attempt may have been saved, and a retry settles it; the last one: %v", outcomes[index].Err)
@@ -132,6 +135,8 @@ func getOutcome(result insertion.Result) Outcome {
 		return Outcome{Err: ErrOtherSeed}
 	case result.Kind == insertion.Moved:
 		return Outcome{Err: ErrMovedPartitions}
+	case result.Kind == insertion.Ambiguous && result.HasLostRows:
+		return Outcome{Err: errIncompleteRetry}
 	case result.Kind == insertion.Ambiguous:
 		return Outcome{Err: errAmbiguousRetry}
 	case result.Kind == insertion.Undecided:

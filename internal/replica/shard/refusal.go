@@ -25,11 +25,15 @@ const (
 // ProbeMethod succeeds if the replica can store a small file for the table with the given UUID.
 var ProbeMethod = peer.NewStreamMethod[string]("group.probe")
 
-var errAmbiguousRetry = errcode.New(errcode.IncorrectData, "equal rows are saved already, except in partitions that were dropped or lost since, "+
+var errAmbiguousRetry = errcode.New(errcode.IncorrectData, "equal rows are saved already, except in partitions that were dropped since, "+
 	"and it is unknown whether their deduplication window has ended, "+
 	"because of a change of the leader, a forced restore, a salvage, a load of a backup, or refused repeats of the insert; "+
 	"or a DELETE can have removed some of them; "+
 	"nothing was stored now: if this is a new insert and not a retry, give it an insert_deduplication_token")
+
+var errIncompleteRetry = errcode.New(errcode.BadArguments, "the table has only some partitions of an equal insert, because of a forced restore, "+
+	"and it is unknown whether its deduplication window has ended; nothing was stored now: with an insert_deduplication_token, "+
+	"send the rows of the absent partitions if this is a retry, and all rows if it is a new insert")
 
 // ReportRefusal tries to log a manifest.RefusalPeriod of id in group, even if ctx has ended. The next refusal repeats a failed report.
 func (c *Client) ReportRefusal(ctx context.Context, group manifest.GroupID, id schema.BlockID, window manifest.Window) {

@@ -18,7 +18,11 @@ var errOnlyExpiredRows = errors.New("the shard lacks only expired rows of the in
 
 // checkRepeat returns nil if the partitions that selection asks for may be written beside those of earlier attempts.
 func (r *commitRequest) checkRepeat(selection shard.Selection) error {
-	unsavedCount := len(selectPartitions(r.partitions, selection))
+	unsaved := selectPartitions(r.partitions, selection)
+	unsavedCount := len(unsaved)
+	isForgotten := func(partition *partitionRows) bool {
+		return slices.Contains(selection.ForgottenPartitions, partition.id) || partition.isExpired(r.ctx, r.Table)
+	}
 	switch {
 	case selection.DetachedPartition != "":
 		return shard.ErrDetached
@@ -29,6 +33,10 @@ func (r *commitRequest) checkRepeat(selection shard.Selection) error {
 	case unsavedCount > 0 && selection.MayBeCounted, slices.ContainsFunc(selection.CountedPartitions, func(id string) bool { return !slices.Contains(selection.ExpiredPartitions, id) }):
 		return errcode.New(errcode.BadArguments, "these rows were saved already and have been dropped or given up since, but the materialized views of the table "+
 			"keep what they have counted: use a new insert_deduplication_token to store and count them again")
+	case selection.MayBeForgotten && slices.ContainsFunc(unsaved, isForgotten):
+		return errcode.New(errcode.BadArguments, "the insert has rows that have expired, or whose partition was dropped, and `restore --from-parts` has lost "+
+			"the record of which such inserts the materialized views have counted; nothing was stored: if it is no retry, "+
+			"repeat the DROP PARTITION, or send it with insert_deduplicate = 0 and without a token")
 	case selection.ExpiredPartitions == nil:
 		return nil
 	case selection.TableVersion > r.Table.Version:
