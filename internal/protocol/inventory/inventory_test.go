@@ -119,13 +119,19 @@ func TestStagedFileOfRefusedReplayGoesToSalvageAfterLaterVoid(t *testing.T) {
 	state.TicketFloor = refused.Ticket.Sequence + 1
 	for name, test := range map[string]struct {
 		firstBlockIndexes []uint64
+		precedesVoid      bool
 		expectedCount     int
 	}{
-		"first block logged before the void": {[]uint64{4}, 1},
-		"first block logged after the void":  {[]uint64{state.VoidedAt + 1}, 0},
-		"first block never logged":           {nil, 0},
+		"first block logged before the void": {[]uint64{4}, false, 1},
+		"first block logged after the void":  {[]uint64{state.VoidedAt + 1}, false, 0},
+		"first block never logged":           {nil, false, 0},
+		"staged before the void":             {nil, true, 1},
 	} {
-		held := New([]File{GetFile(state, "b", state.Partitions["b"].Parts[0])}, []StagedFile{refused})
+		held := New([]File{GetFile(state, "b", state.Partitions["b"].Parts[0])}, nil)
+		if !test.precedesVoid {
+			held.Reconcile(state, Conditions{IsCaughtUp: true})
+		}
+		held.AddStagedFile(refused)
 		held.Reconcile(state, Conditions{IsCaughtUp: true, FindBlockWrites: func(schema.BlockID) (writes []manifest.BlockWrite, _ error) {
 			for _, index := range test.firstBlockIndexes {
 				writes = append(writes, manifest.BlockWrite{Position: manifest.Position{Epoch: state.GetEpoch(index), Index: index}, Partitions: []string{"b"}})
