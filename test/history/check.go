@@ -96,7 +96,8 @@ func Check(history *History) []Violation {
 		drops: map[partitionKey][]*Statement{}, firstReads: map[fragmentKey]*Read{}, isReported: map[reportKey]bool{},
 		firstExpiredReads: map[expiryKey]*Read{}, survivorReads: map[fragmentKey][]*Read{}, violations: slices.Clone(history.Failures),
 	}
-	c.history = c.clearSalvageMarks()
+	history = c.clearSalvageMarks()
+	c.history = history
 	c.indexWrites()
 	c.indexReads()
 	for index := range history.Reads {

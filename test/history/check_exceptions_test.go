@@ -123,6 +123,12 @@ func TestCheckLimitsEachException(t *testing.T) {
 		}},
 		{"stale before an outage", StaleNeedsOutage, func(e *example) { e.addRead().IsStale = true; e.addStaleRead() }},
 		{"stale after an outage", StaleNeedsOutage, func(e *example) { e.addStaleRead(); e.now += staleReadDelay; e.addRead().IsStale = true }},
+		{"stale before a flag", StaleNeedsOutage, func(e *example) { e.addRead().IsStale = true; e.addIdleFault(lostHolder) }},
+		{"marked after a flag, and lacks a later insert", SavedIsPresent, func(e *example) {
+			e.addIdleFault(lostHolder)
+			e.addInsert(Succeeded)
+			e.addRead().IsStale = true
+		}},
 		{"backup lost on an intact disk", ErrorsAreRetryable, func(e *example) { e.addMissingBackup("s1r2") }},
 	})
 }
@@ -146,6 +152,7 @@ func TestCheckAcceptsDocumentedLoss(t *testing.T) {
 		"refused insert adopted from parts": func(e *example) { e.addInsertAtRisk(lostJournals, Refused, 0, 1) },
 		"expiry undone by a fork":           func(e *example) { e.addExpiringInsert(0); e.addRead(0); e.addIdleFault(lostHolder); e.addRead(0, 1) },
 		"check of the registry reused":      func(e *example) { e.addStaleRead(); e.now += time.Second; e.addRead().IsStale = true },
+		"marked after a flag":               func(e *example) { e.addLoss(lostHolder); e.addRead().IsStale = true },
 		"backup lost with its disk":         func(e *example) { e.addMissingBackup("s1r1") },
 	})
 }
