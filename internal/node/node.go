@@ -77,6 +77,7 @@ type node struct {
 	peerServer    *peer.Server
 	peerClient    *peer.Client
 	host          *replica.Host
+	catalog       *catalog.Catalog
 	admin         *admin.Handler
 	servers       map[int]clientServer // By port.
 	topology      *topology.Topology
@@ -242,6 +243,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	if err != nil {
 		return err
 	}
+	n.catalog = tables
 	n.host.GetRegistry().SetMissedDDLCheck(tables.MayBeBehindWitness)
 	n.addCleanup(tables.Close)
 	n.addCleanup(n.peerServer.Close)
@@ -340,7 +342,7 @@ func (n *node) startListeners() error {
 			}
 		}()
 	}
-	n.host.StartRegistration()
+	n.host.StartRegistration(n.catalog.HasConfirmedCopy)
 	n.host.StartStorageProbes()
 	return nil
 }

@@ -18,6 +18,7 @@ import (
 const (
 	lockFile         = "lock"
 	identityFile     = "identity.json"
+	processesFile    = "processes.json"
 	restoresFile     = "restores.json"
 	journalDirectory = "journal"
 	tablesDirectory  = "tables"

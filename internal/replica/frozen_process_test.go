@@ -31,15 +31,45 @@ func TestFrozenProcessDoesNotEndRestartedReplacement(t *testing.T) {
 	}
 }
 
-// etcd was wiped, and the replacement and both peers have restarted. It is correct that only the frozen process exits.
-func TestExpectedFailureFrozenProcessEndsReplacementAfterRestartOfPeers(t *testing.T) {
+// restartProcessTable returns the table of the next process on the disk of previous.
+func restartProcessTable(previous *processTable) *processTable {
+	next := &processTable{ownReplica: previous.ownReplica, own: etcdstore.Incarnation{Process: previous.own.Process + 100}}
+	next.setHistory(previous.getHistory())
+	return next
+}
+
+// etcd was wiped, and the replacement and both peers have restarted.
+func TestFrozenProcessExitsAfterRestartOfPeers(t *testing.T) {
 	first, second, frozen, replacement := createProcessTables()
+	exchangeHeartbeats(first, frozen, second)
 	exchangeHeartbeats(first, replacement, second)
-	requireCountedProcess(t, replacement.own.Process, first, second)
+	first, second, replacement = restartProcessTable(first), restartProcessTable(second), restartProcessTable(replacement)
+	exchangeHeartbeats(first, replacement, second)
 	frozen.applyRegistration(duplicatedReplica, replacement.own)
 	replacement.applyRegistration(duplicatedReplica, frozen.own)
 	exchangeHeartbeats(frozen, first, second, replacement)
-	if !replacement.isSuperseded(replacement.own.Process) || frozen.isSuperseded(frozen.own.Process) {
-		t.Errorf("claims %v and %v, expected that only the replacement exits, as in the known issue", replacement.claims, frozen.claims)
-	}
+	requireOnlyOlderExits(t, frozen, replacement)
+	requireCountedProcess(t, replacement.own.Process, second)
+}
+
+// The frozen process is verified, but lacks the entries of its replacement, which is down when it resumes.
+func TestRestartedPeerDoesNotCountFrozenProcess(t *testing.T) {
+	peer, _, frozen, replacement := createProcessTables()
+	exchangeHeartbeats(peer, frozen)
+	peer = restartProcessTable(peer)
+	exchangeHeartbeats(peer, replacement)
+	peer = restartProcessTable(peer)
+	exchangeHeartbeats(peer, frozen)
+	requireCountedProcess(t, 0, peer)
+	requireOnlyOlderExits(t, frozen, replacement)
+}
+
+// The replacement ran on a copy of the disk, and only a peer that is now down has counted it. It is correct that the
+// frozen process does not count, but to the other peer this equals a pause of that process.
+func TestExpectedFailurePeerThatMissedReplacementCountsFrozenProcess(t *testing.T) {
+	witness, isolated, frozen, replacement := createProcessTables()
+	exchangeHeartbeats(witness, frozen, isolated)
+	exchangeHeartbeats(witness, replacement)
+	exchangeHeartbeats(isolated, frozen)
+	requireCountedProcess(t, frozen.own.Process, isolated)
 }

@@ -201,6 +201,7 @@ func (h *Host) openStores() (err error) {
 		return err
 	}
 	h.restores.load(h.config)
+	h.loadProcessHistory()
 	if h.registry, err = etcdstore.New(h.config.Etcd, h.config.Topology.GetRegistryName(), h.config.Topology.GetShardCount(), h.config.Metrics); err != nil {
 		return err
 	}

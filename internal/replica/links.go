@@ -60,6 +60,8 @@ type links struct {
 	processes processTable
 	reports   []processReport // Derived from processes. The slice is replaced, not modified.
 	startedAt time.Time
+	// historyWakeup signals each change of processes to runHistoryWrites.
+	historyWakeup chan struct{}
 }
 
 type link struct {
@@ -77,7 +79,7 @@ func (l *links) initialize(ownReplica int, ownProcess manifest.ProcessID) {
 	for replica := range l.peers {
 		l.peers[replica].wakeup = make(chan struct{}, 1)
 	}
-	l.startedAt = time.Now()
+	l.startedAt, l.historyWakeup = time.Now(), make(chan struct{}, 1)
 	l.processes.ownReplica, l.processes.own.Process = ownReplica, ownProcess
 	l.updateProcesses()
 }
@@ -94,6 +96,7 @@ func (l *links) updateProcesses() (hasChanged bool) {
 			target.closeOutbound()
 		}
 	}
+	wait.Wake(l.historyWakeup)
 	if reports := l.processes.buildReports(); !reflect.DeepEqual(reports, l.reports) {
 		l.reports = reports
 		for replica := range l.peers {

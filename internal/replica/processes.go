@@ -56,9 +56,10 @@ type processReport struct {
 
 // successionClaim says that Successor lists Process as superseded.
 type successionClaim struct {
-	_                  struct{} `cbor:",toarray"`
-	Successor, Process manifest.ProcessID
-	IsCounted          bool // A peer has counted Successor after Process.
+	_         struct{}           `cbor:",toarray"`
+	Successor manifest.ProcessID `json:"successor"`
+	Process   manifest.ProcessID `json:"process"`
+	IsCounted bool               `json:"is_counted"` // A peer has counted Successor after Process.
 }
 
 // overrules reports whether c cancels the opposite claim. The process that a peer has counted later has the newer journal.

@@ -27,7 +27,11 @@ var ErrSuperseded = errors.New("a newer process of this node has started")
 // StartRegistration keeps this process registered in etcd, which ends any earlier process of the node. The caller must have
 // bound its ports, so that a start that fails ends nothing. Nothing waits for the registration.
 // The node checks the lineage as often, which shows it a rollback of etcd even if its groups are idle.
-func (h *Host) StartRegistration() {
+//
+// Only the catalog says which key belongs to a node. A replaced node and its successor must never use the same one, so no
+// key is read or written before hasConfirmedMembers returns true.
+func (h *Host) StartRegistration(hasConfirmedMembers func() bool) {
+	h.tasks.start(h.runHistoryWrites)
 	keys := h.registry.GetIncarnationKeys(h.config.Topology.ClusterID, h.node.Shard)
 	interval := max(minRegistrationInterval, time.Duration(h.config.Topology.GetShardCount())*registrationIntervalPerShard)
 	h.tasks.start(func(ctx context.Context) {
@@ -38,6 +42,11 @@ func (h *Host) StartRegistration() {
 		}
 	})
 	h.tasks.start(func(ctx context.Context) {
+		for !hasConfirmedMembers() {
+			if !wait.Sleep(ctx, heartbeatInterval) {
+				return
+			}
+		}
 		hasLoggedFormat := false
 		for failureCount := 0; ctx.Err() == nil; wait.Sleep(ctx, interval/2+rand.N(interval)) {
 			if err := h.checkRegistration(ctx, keys, failureCount); err != nil {

@@ -6,10 +6,8 @@
 
 **Fix.** A peer passes on the last 64 processes that it has counted as the replica. A process overrules a claim by one of those, and lists it, so that it exits.
 
-**Cost and limits.** Up to 64 IDs for each peer in a report of processes. The fault remains after more restarts than that, or if both peers have restarted too.
+**Cost and limits.** Up to 64 IDs for each peer in a report of processes. The fault remains after more restarts than that.
 
 **Test.** `TestFrozenProcessDoesNotEndRestartedReplacement`.
 
-**Why the remainder is open.** Once no process and no key knows the frozen process, its messages equal those of a new process that starts on an old copy of the disk,
-and that one must prevail. To tell them apart, the counted processes would have to be stored on disk, which has not been tried.
-`TestExpectedFailureFrozenProcessEndsReplacementAfterRestartOfPeers` shows it.
+**After a restart of both peers** the fault remained, because they kept that list only in memory. [LOSS-202](LOSS-202.md) stores it.

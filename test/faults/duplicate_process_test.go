@@ -20,18 +20,24 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
-// startClone runs a second process of original on other ports, and returns it with the path of its cluster file.
-func (f *fixture) startClone(original *clustertest.Node, dataDirectory string) (clone *clustertest.Node, configPath string) {
+// writeMovedConfig returns the path of a cluster file in which original has other ports.
+func (f *fixture) writeMovedConfig(original *clustertest.Node) string {
 	f.t.Helper()
 	var httpPort, nativePort, peerPort int
 	require.NoError(f.t, f.ReservePorts(&httpPort, &nativePort, &peerPort))
-	configPath = f.writeConfig(func(changed *config.Config) {
+	return f.writeConfig(func(changed *config.Config) {
 		for index := range changed.Nodes {
 			if node := &changed.Nodes[index]; node.Name == original.Name {
 				node.HTTPPort, node.NativePort, node.PeerPort = httpPort, nativePort, peerPort
 			}
 		}
 	})
+}
+
+// startClone runs a second process of original on other ports, and returns it with the path of its cluster file.
+func (f *fixture) startClone(original *clustertest.Node, dataDirectory string) (clone *clustertest.Node, configPath string) {
+	f.t.Helper()
+	configPath = f.writeMovedConfig(original)
 	if _, err := os.Stat(filepath.Join(dataDirectory, diraddress.FileName)); err == nil {
 		requireCommand(f.t, 0, "now belongs", formatProcessCommand(configPath, original.Name, dataDirectory, "relocate", "--move")...)
 	}
@@ -144,6 +150,38 @@ func TestPausedOriginalResumesAfterClone(t *testing.T) {
 		t.Errorf("state and is_leader of the clone: %q, expected unverified and 0", state)
 	}
 	f.verifyReplicas()
+}
+
+// When the frozen process resumes, only the disks of the peers know that it was replaced.
+func TestFrozenProcessExitsAfterWipeAndRestartOfShard(t *testing.T) {
+	t.Parallel()
+	f, waitForExit := startWithExits(t)
+	f.insertBatches(f.Nodes[0], 1)
+	f.verifyReplicas()
+	peers, frozen, directory := f.Nodes[:2], f.Nodes[2], t.TempDir()
+	require.NoError(t, frozen.Pause())
+	configPath := f.writeMovedConfig(frozen)
+	replacement, stopReplacement := f.startServer(frozen, configPath, directory)
+	killNodes(peers...)
+	for _, peer := range peers {
+		peer.Command = append(peer.Command, "--config", configPath)
+	}
+	f.startNodes(peers...)
+	f.waitForStatus(replacement, "state", "verified")
+	f.insertBatches(replacement, 1)
+
+	stopReplacement()
+	killNodes(peers...)
+	_, err := f.WipeRegistry(t.Context(), "")
+	require.NoError(t, err)
+	f.startNodes(peers...)
+	replacement, _ = f.startServer(frozen, configPath, directory)
+	f.waitForStatus(replacement, "state", "verified")
+	require.NoError(t, frozen.Resume())
+	waitForExit(frozen)
+	peers[0].Kill() // The replacement is now part of the quorum.
+	f.insertBatches(replacement, 1)
+	f.requireContent(replacement, f.query(replacement, contentQuery+" SETTINGS select_sequential_consistency = 1"))
 }
 
 // The fixture fails the test if a process exits.

@@ -6,9 +6,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/etcdclock"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/replica/etcdstore"
 )
@@ -106,5 +108,18 @@ func TestOtherClientsDoNotHideRestoreSnapshotCommand(t *testing.T) {
 			return err
 		})
 	}
+	f.requireWaitForFirstNode()
+}
+
+// To the coordinator, a pause equals the revert to an image of its memory that is followed by a step of its clock.
+func TestRestartedReplicasWaitAfterJumpOfCoordinatorClock(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{Coordinators: 1})
+	f.insertBatches(f.Nodes[0], 1)
+	f.verifyReplicas()
+	killNodes(f.Nodes...)
+	require.NoError(t, f.Coordinators[0].Pause())
+	time.Sleep(etcdclock.Tolerance + time.Second)
+	require.NoError(t, f.Coordinators[0].Resume())
 	f.requireWaitForFirstNode()
 }

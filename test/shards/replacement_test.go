@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os/exec"
 	"testing"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
@@ -89,4 +90,47 @@ func TestNodeIsNotReplacedWhileItsDiskCanBeNeeded(t *testing.T) {
 	f.waitForCommand(command, 1, "its disk can still be needed")
 	f.waitForCommand("restore --assume-lost s3r1", 0, "")
 	f.waitForCommand(command, 0, "now expects s3r1")
+}
+
+// The successor reaches etcd before any peer, and so does the replaced node when it starts again.
+func TestReplacedNodeDoesNotSupersedeSuccessorWithoutCatalog(t *testing.T) {
+	exits := make(chan string, 8)
+	f := startFixture(t, localcluster.Options{OnExit: func(process *localcluster.Process, _ error) { exits <- process.Name }})
+	f.keepClusterFile()
+	f.repeatAndExtend(5)
+	f.waitUntilHealthy()
+	peers, replaced, port := f.Nodes[:2], f.Nodes[2], f.reservePorts(3)
+	replaced.Kill()
+	f.waitForCommand(fmt.Sprint("replace-node --name s1r3 --host 127.0.0.1 --base-port ", port), 0, "expects s1r3")
+	for _, peer := range peers {
+		require.NoError(t, peer.Pause())
+	}
+	successor := f.NewServerProcess("s1r3-successor", config.JoinAddress(config.LoopbackHost, port),
+		"server", "--config", f.ConfigPath, "--name", "s1r3", "--data-dir", t.TempDir())
+	t.Cleanup(successor.Kill)
+	for _, process := range []*localcluster.Process{successor, replaced.Process} {
+		require.NoError(t, process.Launch())
+		time.Sleep(2 * time.Second) // A process that registers without a catalog does so in this time.
+	}
+	for _, peer := range peers {
+		require.NoError(t, peer.Resume())
+	}
+	clustertest.WaitUntil(t, "a process exits", func() error {
+		if len(exits) == 0 {
+			return errors.New("all run")
+		}
+		return nil
+	})
+	if name := <-exits; name != replaced.Name {
+		t.Fatalf("%s has exited, expected %s", name, replaced.Name)
+	}
+	f.waitUntilHealthy()
+	peers[1].Kill()
+	require.NoError(t, peers[1].Erase())
+	clustertest.StartNodes(t, peers[1])
+	f.waitUntilHealthy()
+	f.repeatAndExtend(10)
+	if len(exits) > 0 {
+		t.Errorf("%s has exited", <-exits)
+	}
 }

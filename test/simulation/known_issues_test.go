@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -51,4 +52,22 @@ func TestExpectedFailureManifestKeepsEveryEpoch(t *testing.T) {
 			s.fail("the manifest has %d epochs, expected all %d of the known issue", actual, epochCount)
 		}
 	})
+}
+
+// r3 keeps running, but reaches neither its peers nor etcd from before the image until after the revert. It is correct that
+// the group waits for r1, which alone has the insert.
+func TestExpectedFailureIsolatedReplicaAcceptsRevertOfEtcdMemory(t *testing.T) {
+	current := scenario{run: func(s *script, r1, r2, r3 *node) {
+		diskBackup, etcdBackup := r2.disk.copyAsOld(), s.backUpEtcd()
+		s.isolate(r3)
+		s.saveNew("3")
+		r1.crash()
+		s.restartWithDisk(r2, diskBackup)
+		s.revertEtcdMemory(etcdBackup)
+		s.connectAll()
+		s.checkNoLeader()
+	}}
+	if failure := catchViolation(func() { current.runIn(newWorld(1, current.getProfile())) }); !strings.Contains(string(failure), "is final") {
+		t.Errorf("violation %q, expected the fork of the known issue", failure)
+	}
 }

@@ -162,9 +162,12 @@ func (o *oracle) createHistory(p *process, entry *manifest.Entry) *history {
 	return h
 }
 
-// mayGiveUpPartialRegistry reports whether start may treat image as damaged. That needs an operator's flag, and
-// that the log of image does not continue the adopted journal.
+// mayGiveUpPartialRegistry reports whether start may treat image as damaged. That needs an operator's flag, that no
+// reporter has an intact disk, and that the log of image does not continue the adopted journal.
 func (o *oracle) mayGiveUpPartialRegistry(start *history, image *registry.Image) bool {
+	if o.countReportedStates(start)[intactDisk] > 0 {
+		return false
+	}
 	if start.parent.entry == nil && start.parent.getIndex() > 0 { // The history was derived from part files.
 		return true
 	}

@@ -4,14 +4,20 @@ import (
 	"testing"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 var partialCheckpointScenarios = []scenario{
 	{name: "failover-with-partial-checkpoint", adjustLimits: usePartialCheckpoints, run: runFailoverWithPartialCheckpoint},
 	{name: "partial-checkpoint-and-lost-holders", adjustLimits: usePartialCheckpoints, run: runPartialCheckpointAndLostHolders},
+	{name: "partial-checkpoint-and-one-journal", adjustLimits: usePartialCheckpoints, run: runPartialCheckpointAndOneJournal},
+	{name: "restore-without-replica-and-lost-holders", adjustLimits: usePartialCheckpoints, run: runRestoreWithoutReplicaAndLostHolders},
 	{name: "partial-checkpoint-and-old-disks", adjustLimits: usePartialCheckpoints, run: runPartialCheckpointAndOldDisks},
 }
+
+// deferEveryCheckpoint makes a restore write a partial checkpoint whenever v0.4 does.
+var deferEveryCheckpoint = edit{"protocol/replication/partial_checkpoint.go", " && haveAllJournaled(g.candidacy.reports, decision.Adopted)", ""}
 
 func usePartialCheckpoints(limits *replication.Limits) { limits.MaxEagerCheckpointBytes = 1 }
 
@@ -58,21 +64,62 @@ func runFailoverWithPartialCheckpoint(s *script, r1, r2, r3 *node) {
 	s.saveNew("3")
 }
 
-// Only r3 keeps its journal, and the registry cannot continue that. The group waits as after a wipe, and the flag ends that.
-func runPartialCheckpointAndLostHolders(s *script, r1, r2, r3 *node) {
+// loseHolderJournals leaves only the journal of r3, which is down, and starts all replicas.
+func loseHolderJournals(s *script, r1, r2 *node) {
+	s.stopWithDisk(r1, r1.disk.copyWithoutJournal())
+	s.stopWithDisk(r2, r2.disk.copyWithoutJournal())
+	s.checkpointDelay = 0
+	s.startNodes()
+}
+
+// The log of the partial registry continues the journal of r3, which lacks the last insert.
+func runPartialCheckpointAndOneJournal(s *script, r1, r2, r3 *node) {
+	s.saveNew("3")
+	s.waitForSync(r1, r2, r3)
+	s.restorePartially(r1)
+	s.checkpointDelay = time.Hour
+	r3.crash()
+	s.saveNew("3")
+	if !s.readImage().Head.IsPartial {
+		s.fail("the checkpoint is whole before the journals are lost")
+	}
+	loseHolderJournals(s, r1, r2)
+	s.waitForAnyLeader(r1, r2, r3)
+}
+
+// No partial checkpoint could continue the journal of r3, so the restore writes a whole one first.
+func runRestoreWithoutReplicaAndLostHolders(s *script, r1, r2, r3 *node) {
 	s.saveNew("3")
 	r3.crash()
 	s.saveNew("3")
+	s.checkpointDelay = time.Hour
+	s.wipeRegistry("")
+	s.saveNew("3")
+	loseHolderJournals(s, r1, r2)
+	s.setCommand(&replication.RestoreCommand{AdoptRegistry: true}, r3) // No journal has the registry's epoch. The flag gives up no entry.
+	s.waitForAnyLeader(r1, r2, r3)
+	s.setCommand(nil, r3)
+}
+
+// No current journal answers, and the registry cannot continue the old copy of r3. The group waits as after a wipe, and the flag ends that.
+func runPartialCheckpointAndLostHolders(s *script, r1, r2, r3 *node) {
+	s.saveNew("3")
+	oldDisk := r3.disk.copyAsOld()
+	s.saveNew("3")
+	s.waitForSync(r1, r2, r3)
 	s.restorePartially(r1)
 	r1.crash()
 	s.restartWithDisk(r2, r2.disk.copyWithoutJournal())
-	r3.start()
+	s.restartWithDisk(r3, oldDisk)
 	s.checkNoLeader()
-	s.assumeLost(r3, r2, r1)
+	s.setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r1.replica).With(r2.replica)}, r3)
+	s.elect(r3, r2)
+	s.setCommand(nil, r3)
 }
 
 // r1 and r2 return on copies from before the restore, which their records do not show. The newest journal is that of r3, and ends
 // with an abandoned epoch start. Only the log of the registry has the saved insert, so three voters must not suffice.
+// Only v0.4 writes a partial checkpoint in this restore, which TestPartialRegistryShowsOldDisks covers.
 func runPartialCheckpointAndOldDisks(s *script, r1, r2, r3 *node) {
 	s.saveNew("3")
 	staging, fetches := s.holdSteps(stagingStep, r2), s.holdSteps(fetchStep, r2)

@@ -26,6 +26,8 @@ type etcd struct {
 	revision int64
 	raftTerm uint64       // A restore raises it, and it never falls, so that only the lineage shows a snapshot restore.
 	history  []etcdBackup // The state before each write.
+	// firstProvenTerm is the Raft term after the last in which the clock of etcd has shown a revert of its memory or a pause.
+	firstProvenTerm uint64
 }
 
 type etcdBackup struct {
@@ -110,7 +112,10 @@ func (w *world) writeKeys(prefix *registryServer, puts []registry.KeyValue, dele
 }
 
 func (g *group) readAll(space keySpace) registry.Result {
-	return registry.Result{Succeeded: true, Keys: space.listKeys(), HeadStamp: g.getStamp(space.getKey(registry.HeadKey)), Revision: g.etcd.revision}
+	return registry.Result{
+		Succeeded: true, Keys: space.listKeys(), HeadStamp: g.getStamp(space.getKey(registry.HeadKey)), Revision: g.etcd.revision,
+		MayBeReverted: g.etcd.raftTerm < g.etcd.firstProvenTerm,
+	}
 }
 
 func (g *group) readImage() *registry.Image {
@@ -251,6 +256,12 @@ func (w *world) restoreEtcd(backup etcdBackup, isSilent bool) {
 func (w *world) restoreEtcdAtSameTerm(backup etcdBackup, isSilent bool) {
 	w.restoreEtcd(backup, isSilent)
 	w.etcd.raftTerm--
+}
+
+// revertEtcdMemory reverts etcd to an image of its memory, which only its clock shows.
+func (w *world) revertEtcdMemory(backup etcdBackup) {
+	w.restoreEtcdAtSameTerm(backup, true)
+	w.etcd.firstProvenTerm = w.etcd.raftTerm + 1
 }
 
 // replaceLineage makes a silent rollback visible in every prefix.

@@ -195,7 +195,8 @@ var mutations = []mutation{
 	}}},
 	{"partial-shows-old-disk", "partial-checkpoint-and-old-disks", "is final", []edit{{
 		"protocol/replication/partial_checkpoint.go", "newest.Adopted.Compare(committed) < 0", "false",
-	}}},
+	}, deferEveryCheckpoint}},
+	{"partial-needs-all-journals", "restore-without-replica-and-lost-holders", noLeader, []edit{deferEveryCheckpoint}},
 	{"partial-is-completed", "failover-with-partial-checkpoint", "has not finished writing", []edit{{
 		"protocol/registry/writer.go", "(w.IsPartial() || w.countLogBytes", "(w.countLogBytes",
 	}}},
@@ -237,6 +238,12 @@ var mutations = []mutation{
 	}}},
 	{"two-voters-need-raft-term", "old-disk-and-silent-rollback", adoptsLess, []edit{{
 		"protocol/replication/decide.go", "case e.Image.MayBeRolledBack:", "case false:",
+	}}},
+	{"restarted-voters-need-clock-proof", "old-disk-and-memory-image", adoptsLess, []edit{{
+		"protocol/replication/decide.go", "case e.Image.MayBeReverted && replicas.verified == 0:", "case false:",
+	}}},
+	{"verified-voter-needs-no-clock-proof", "restart-after-pause-of-etcd", noLeader, []edit{{
+		"protocol/replication/decide.go", "case e.Image.MayBeReverted && replicas.verified == 0:", "case e.Image.MayBeReverted:",
 	}}},
 	{"new-process-needs-raft-term", "deposed-leader-and-silent-rollback", appliesOther + "|" + lacksSavedBlock, []edit{{
 		"protocol/replication/registry_writes.go", "if image.MayBeRolledBack && processes", "if false && processes",

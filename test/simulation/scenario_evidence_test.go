@@ -13,6 +13,8 @@ import (
 var evidenceScenarios = []scenario{
 	{name: "old-disk-and-snapshot-restore", run: withOldDiskAfter(func(s *script, backup etcdBackup) { s.restoreEtcdAtSameTerm(backup, false) })},
 	{name: "old-disk-and-silent-rollback", run: withOldDiskAfter(func(s *script, backup etcdBackup) { s.restoreEtcd(backup, true) })},
+	{name: "old-disk-and-memory-image", run: withOldDiskAfter(func(s *script, backup etcdBackup) { s.revertEtcdMemory(backup) })},
+	{name: "restart-after-pause-of-etcd", run: runRestartAfterPauseOfEtcd},
 	{name: "old-disk-and-copied-keys", run: withOldDiskAfter(func(s *script, backup etcdBackup) { s.copyKeysBack(backup, 1) })},
 	{name: "old-disk-and-recreated-keys", run: withOldDiskAfter(recreateKeys)},
 	{name: "deposed-leader-and-snapshot-restore", run: withDeposedLeaderAfter(func(s *script, backup etcdBackup) { s.restoreEtcdAtSameTerm(backup, false) })},
@@ -117,6 +119,19 @@ func runPowerLossWithOneReplicaDown(s *script, r1, r2, r3 *node) {
 	s.checkNoLeader()
 	r3.start()
 	s.waitForAnyLeader(r1, r2, r3)
+}
+
+// A pause of etcd looks like a revert. With one replica down, one of the others can still restart, and a wipe is still repaired.
+func runRestartAfterPauseOfEtcd(s *script, r1, r2, r3 *node) {
+	s.saveNew("3")
+	s.etcd.firstProvenTerm = s.etcd.raftTerm + 1
+	r3.crash()
+	r1.crash()
+	r1.start()
+	s.waitForAnyLeader(r1, r2)
+	s.waitForSync(r1, r2)
+	s.wipeRegistry("")
+	s.saveNew("3")
 }
 
 func runSilentRollback(s *script, _, _, _ *node) {

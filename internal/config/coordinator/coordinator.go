@@ -25,6 +25,7 @@ import (
 	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/config/auth"
 	"lodestone.example/lodestone.git/internal/foundation/durable"
+	"lodestone.example/lodestone.git/internal/foundation/etcdclock"
 )
 
 const (
@@ -139,13 +140,14 @@ func (p *process) serveUntilDeparture(ctx context.Context, server *embed.Etcd) (
 
 func (p *process) startServer(ctx context.Context, gate *requestGate) (*embed.Etcd, error) {
 	var detector stallDetector
+	clock := etcdclock.StartMonitor(ctx, time.Now)
 	for attempt := 1; ; attempt++ {
 		settings, err := buildSettings(p.peers.cluster, p.peers.member, p.dataDirectory)
 		if err != nil {
 			return nil, err
 		}
 		settings.GRPCAdditionalServerOptions = append(settings.GRPCAdditionalServerOptions, gate.getServerOptions()...)
-		settings.GRPCAdditionalServerOptions = append(settings.GRPCAdditionalServerOptions, grpc.ChainUnaryInterceptor(detector.interceptUnary))
+		settings.GRPCAdditionalServerOptions = append(settings.GRPCAdditionalServerOptions, grpc.ChainUnaryInterceptor(detector.interceptUnary, clock.InterceptUnary))
 		joinedID, err := p.prepareMember(ctx, settings)
 		if err != nil {
 			return nil, err

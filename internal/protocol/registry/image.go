@@ -46,6 +46,7 @@ type Image struct {
 	IsUntouched bool
 	// MayBeRolledBack says that etcd has had an election since about that write, as it has after a rollback of its data directories.
 	MayBeRolledBack bool
+	MayBeReverted   bool // See StampedValue.
 }
 
 var (
@@ -80,6 +81,7 @@ func ReadImage(result Result) *Image {
 		image.Disks = image.Disks.Advance(image.Entries)
 		image.IsUntouched = image.Head.Stamp.Matches(image.headStamp) && image.headStamp.Lineage != 0
 		image.MayBeRolledBack = image.Head.Stamp.RaftTerm != image.headStamp.RaftTerm
+		image.MayBeReverted = result.MayBeReverted
 	}
 	return image
 }

@@ -57,6 +57,8 @@ func (s Stamp) Matches(actual Stamp) bool {
 type StampedValue struct {
 	Value []byte
 	Stamp Stamp
+	// MayBeReverted says that the service's clock does not exclude a revert to an old image of its memory, which keeps Stamp.
+	MayBeReverted bool
 }
 
 // ReplicaRecord states what one replica holds, as a difference from the manifest.
@@ -150,6 +152,8 @@ type Result struct {
 	Keys      []KeyValue // For ReadAll.
 	HeadStamp Stamp      // For ReadAll: that of HeadKey.
 	RaftTerm  uint64     // Of etcd, unless the transaction is a ReadAll.
+	// MayBeReverted is, for ReadAll, that of StampedValue.
+	MayBeReverted bool
 
 	// Revision is etcd's revision after the transaction, or, if the guard failed, that of the last write
 	// of Actual. A rollback rewinds revisions, so they only make a read of all keys come sooner.

@@ -237,6 +237,9 @@ func (e *Evidence) describeRollbackRisk(replicas reporters) string {
 		return "etcd has restarted or changed its leader since the last write"
 	case e.IsEtcdExternal && replicas.verified == 0: // Other clients can hide a snapshot restore from all but a running node.
 		return "etcd is external and every replica that answered has restarted"
+	case e.Image.MayBeReverted && replicas.verified == 0: // A running node notices that the revision has fallen.
+		return "the clock of a coordinator has jumped, differs from this node's or is unknown, as after the revert of a virtual machine, " +
+			"and every replica that answered has restarted"
 	}
 	return ""
 }

@@ -103,3 +103,21 @@ func TestStartedGroupDoesNotStartEmpty(t *testing.T) {
 		}
 	}
 }
+
+// v0.4 writes a partial checkpoint while a replica is down. That replica returns with an abandoned epoch start, and the
+// others on copies from before the restore. Only the log of the registry has the last insert.
+func TestPartialRegistryShowsOldDisks(t *testing.T) {
+	base, abandoned := manifest.Position{Epoch: 4, Index: 5}, manifest.Position{Epoch: 10, Index: 6}
+	image := &registry.Image{IsUntouched: true, Base: manifest.Head{Position: base}, Records: map[string]registry.ReplicaRecord{}, Entries: []*manifest.Entry{
+		{Position: manifest.Position{Epoch: 12, Index: 6}, EpochStart: &manifest.EpochStart{}},
+		{Position: manifest.Position{Epoch: 12, Index: 7}, Insert: &manifest.Insert{}},
+	}}
+	image.Head.IsPartial, image.Head.Last.Position = true, image.Entries[1].Position
+	evidence := Evidence{Names: [...]string{"r1", "r2", "r3"}, Image: image, IsStarted: true}
+	for replica, last := range []manifest.Position{base, base, abandoned} {
+		evidence.Reports[replica] = &Report{Process: 1, State: Unverified, Last: last}
+	}
+	if reason := Decide(evidence).BlockingReason; !strings.Contains(reason, "old disk: r1") {
+		t.Errorf("blocking reason %q, expected that the disk of the last leader is old", reason)
+	}
+}

@@ -104,7 +104,7 @@ func (e *Evidence) selectForcedBranch() (blockingReason string) {
 // isLastBranchKnown reports whether two verified replicas, or a registry that cannot be old, show which branch was written last.
 func (e *Evidence) isLastBranchKnown() bool {
 	return e.hasQuorum(func(report *Report) bool { return report.State == Verified && report.Last.Index > 0 }) ||
-		e.Image.IsUntouched && !e.Image.MayBeRolledBack && e.findNewestHistory().RegistryProblem == ""
+		e.Image.IsUntouched && !e.Image.MayBeRolledBack && !e.Image.MayBeReverted && e.findNewestHistory().RegistryProblem == ""
 }
 
 func (e *Evidence) describeForcedBranches(unordered manifest.ReplicaSet) string {

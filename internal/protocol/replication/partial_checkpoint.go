@@ -2,6 +2,7 @@ package replication
 
 import (
 	"maps"
+	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -9,14 +10,22 @@ import (
 )
 
 // The checkpoints of all shards take etcd seconds to store, and no insert needs them. A restore therefore publishes
-// a large one as partial, and its leader completes it between the appends. journal/partial-checkpoint.md has the measurements.
+// a large one as partial if every journal is current, and its leader completes it between the appends. journal/partial-checkpoint.md has the measurements.
 
 // mayDeferCheckpoint reports whether the epoch can start before puts, its checkpoint, are written. An operator's flags
 // are rare, and the rules for their branches read the checkpoint.
 func (g *Group) mayDeferCheckpoint(decision Decision, puts []registry.KeyValue) bool {
 	limit := g.config.Limits.MaxEagerCheckpointBytes
 	return limit > 0 && registry.CountBytes(puts) > limit && decision.Source == FromJournal && !decision.Start.IsForced &&
-		g.config.FormatVersion.Get() >= clusterformat.Version4
+		g.config.FormatVersion.Get() >= clusterformat.Version4 && haveAllJournaled(g.candidacy.reports, decision.Adopted)
+}
+
+// haveAllJournaled reports whether every replica durably has the adopted position. The log of a partial registry then
+// continues any one journal that survives, so the loss of two gives up no entry that a whole checkpoint would keep.
+func haveAllJournaled(reports [replicaCount]*Report, adopted manifest.Position) bool {
+	return !slices.ContainsFunc(reports[:], func(report *Report) bool {
+		return report == nil || report.State == Recovering || report.Last != adopted
+	})
 }
 
 // isCheckpointStepDue paces the steps that complete a partial checkpoint. Other checkpoints are paced by the log that they replace.

@@ -38,7 +38,7 @@ func (s *Store) readStampedValue(ctx context.Context, key string, attempt int) (
 	// The lineage is read last, so a restore between the two reads cannot make an old value match.
 	lineage, err := s.ReadLineage(ctx)
 	stamp := registry.Stamp{Lineage: lineage, CreateRevision: stored.CreateRevision, Version: stored.Version, RaftTerm: header.GetRaftTerm()}
-	return registry.StampedValue{Value: stored.Value, Stamp: stamp}, err
+	return registry.StampedValue{Value: stored.Value, Stamp: stamp, MayBeReverted: s.mayBeReverted(stamp.RaftTerm)}, err
 }
 
 // ReplaceWitness makes one attempt to write value, provided that the key is as previous says. After an error it may still be written.

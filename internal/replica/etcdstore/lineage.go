@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
+	"lodestone.example/lodestone.git/internal/foundation/etcdclock"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
@@ -132,9 +135,24 @@ func (s *Store) verifyLineage(ctx context.Context, attempt int) (uint64, error) 
 
 func (s *Store) readStatus(ctx context.Context, attempt int) (*etcdserverpb.StatusResponse, error) {
 	return callMember(ctx, s, s.getReadDelay(), attempt, func(ctx context.Context, member int) (*etcdserverpb.StatusResponse, error) {
-		return etcdserverpb.NewMaintenanceClient(singleAttemptConnection{s.connections[member]}).
-			Status(ctx, &etcdserverpb.StatusRequest{}, grpc.WaitForReady(true))
+		var header metadata.MD
+		sentAt := time.Now()
+		status, err := etcdserverpb.NewMaintenanceClient(singleAttemptConnection{s.connections[member]}).
+			Status(ctx, &etcdserverpb.StatusRequest{}, grpc.WaitForReady(true), grpc.Header(&header))
+		if err == nil && etcdclock.HasProof(header, sentAt, time.Now()) {
+			s.clockProofs.LoadOrStore(status.GetRaftTerm(), true)
+		} else if err == nil {
+			s.clockProofs.Store(status.GetRaftTerm(), false)
+		}
+		return status, err
 	})
+}
+
+// mayBeReverted reports whether etcd can run on an old image of its memory from raftTerm. It follows a ReadLineage.
+// A later proof in the same term does not count, because a clock that is slewed catches up without a jump.
+func (s *Store) mayBeReverted(raftTerm uint64) bool {
+	isProven, _ := s.clockProofs.Load(raftTerm)
+	return isProven != true
 }
 
 // padRaftLog appends count entries to etcd's Raft log that write key. Each advances the revision too, so they

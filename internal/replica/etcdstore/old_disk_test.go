@@ -5,11 +5,16 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
+	"lodestone.example/lodestone.git/internal/foundation/etcdclock"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
@@ -132,4 +137,47 @@ func TestExternalEtcdNeedsVerifiedReplica(t *testing.T) {
 	s.Start(1)
 	s.Insert(3)
 	s.Verify(shardtest.ListShares(0, 1, 2, 3))
+}
+
+// startEtcdAtFixedTerm hides the election of its start, as the revert to an image of its memory does. Its clock is behind by lag.
+func startEtcdAtFixedTerm(t *testing.T, dataDirectory string, lag *atomic.Int64) (*clientv3.Client, func()) {
+	t.Helper()
+	const raftTerm = 2
+	replaceTerm := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+		response, err := handler(ctx, request)
+		if status, isStatus := response.(*etcdserverpb.StatusResponse); isStatus && err == nil {
+			status.RaftTerm = raftTerm
+		}
+		if typed, hasHeader := response.(interface {
+			GetHeader() *etcdserverpb.ResponseHeader
+		}); hasHeader && typed.GetHeader() != nil {
+			typed.GetHeader().RaftTerm = raftTerm
+		}
+		return response, err
+	}
+	clock := etcdclock.StartMonitor(t.Context(), func() time.Time { return time.Now().Add(-time.Duration(lag.Load())) })
+	return shardtest.StartInterceptedEtcd(t, dataDirectory, clock.InterceptUnary, replaceTerm)
+}
+
+func TestOldDiskWaitsAfterRevertOfEtcdMemory(t *testing.T) {
+	t.Parallel()
+	for name, lagAfterRevert := range map[string]time.Duration{"clock is behind": time.Hour, "clock is stepped": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var lag atomic.Int64
+			dataDirectory, image := t.TempDir(), t.TempDir()
+			etcd, stopEtcd := startEtcdAtFixedTerm(t, dataDirectory, &lag)
+			s, oldDisk := createStoppedShard(t, &etcd)
+			stopEtcd()
+			require.NoError(t, os.CopyFS(image, os.DirFS(dataDirectory)))
+			etcd, stopEtcd = startEtcdAtFixedTerm(t, dataDirectory, &lag)
+			saveAndRollBackThirdDisk(s)
+			stopEtcd()
+			lag.Store(int64(time.Hour))
+			etcd, _ = startEtcdAtFixedTerm(t, image, &lag)
+			lag.Store(int64(lagAfterRevert))
+			s.Replicas[1].Disk = oldDisk
+			requireWaitForHolder(s, "the clock of a coordinator")
+		})
+	}
 }

@@ -92,6 +92,7 @@ type Store struct {
 	delayedReadCount atomic.Uint64
 	extraProbeCount  atomic.Int64 // The probes that SuspectMembers has added to the budget, if it is positive.
 	missedDDLCheck   atomic.Pointer[func(context.Context) bool]
+	clockProofs      sync.Map // By Raft term: whether every Status response has passed etcdclock.HasProof.
 
 	mutex sync.Mutex
 	// member is the one in use. The store moves on when it fails, so that a frozen member delays one
@@ -174,6 +175,7 @@ func (s *Store) Execute(ctx context.Context, group manifest.GroupID, transaction
 		result, err := s.readGroup(ctx, group, attempt)
 		if err == nil {
 			result.HeadStamp.Lineage, err = s.ReadLineage(ctx)
+			result.MayBeReverted = s.mayBeReverted(result.HeadStamp.RaftTerm)
 		}
 		return result, err
 	}

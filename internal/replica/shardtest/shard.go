@@ -21,8 +21,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/etcdclock"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
@@ -54,7 +56,14 @@ func StartEtcd(t testing.TB) *clientv3.Client {
 // StartEtcdIn is StartEtcd on dataDirectory, which can hold an earlier state. stop ends the client and the server.
 func StartEtcdIn(t testing.TB, dataDirectory string) (client *clientv3.Client, stop func()) {
 	t.Helper()
+	return StartInterceptedEtcd(t, dataDirectory, etcdclock.StartMonitor(t.Context(), time.Now).InterceptUnary)
+}
+
+// StartInterceptedEtcd is StartEtcdIn with interceptors in place of that of a coordinator.
+func StartInterceptedEtcd(t testing.TB, dataDirectory string, interceptors ...grpc.UnaryServerInterceptor) (client *clientv3.Client, stop func()) {
+	t.Helper()
 	settings := embed.NewConfig()
+	settings.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(interceptors...)}
 	settings.Dir, settings.UnsafeNoFsync, settings.EnableGRPCGateway = dataDirectory, true, false
 	settings.TickMs, settings.ElectionMs = 10, 100 // The only member waits for an election timeout at each start.
 	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())

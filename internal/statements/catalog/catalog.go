@@ -198,6 +198,9 @@ func (c *Catalog) GetState() *ddl.State { return c.current.Load().state }
 // ListTables returns the stored tables of this node's copy, without waiting.
 func (c *Catalog) ListTables() []*schema.Table { return c.GetState().ListStoredTables() }
 
+// HasConfirmedCopy reports whether this node's copy has every entry that was committed before the start of this process.
+func (c *Catalog) HasConfirmedCopy() bool { return c.firstConfirmed.Load() != nil }
+
 // IsReady reports whether this process has confirmed its copy and, if its shard can vote, has been verified.
 func (c *Catalog) IsReady() bool {
 	return c.firstConfirmed.Load() != nil && (!c.isCandidate() || c.acceptor.Load().IsVerified)

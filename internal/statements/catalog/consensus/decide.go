@@ -135,7 +135,7 @@ func (o Observation) hasEvidence(shard int, witness WitnessState) bool {
 		return isCompleteAlone
 	}
 	// The witness vouches for an empty or old disk only if it cannot be as old itself.
-	canVouch := !o.Witness.mayBeRolledBack() && (!o.Topology.IsEtcdExternal || t.verifiedCount > 0)
+	canVouch := !o.Witness.mayBeRolledBack() && (!o.Topology.IsEtcdExternal && !o.Witness.Stored.MayBeReverted || t.verifiedCount > 0)
 	return isCompleteAlone || canVouch && t.caughtUpCount >= shardQuorum ||
 		t.reportCount == topology.ReplicaCount && (canVouch || hasAssumedLoss(isEmpty)) ||
 		t.reportCount == shardQuorum && hasAssumedLoss(func(report *Report) bool { return report == nil })

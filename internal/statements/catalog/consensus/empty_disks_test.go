@@ -62,6 +62,18 @@ func TestTwoRestartedNodesNeedWitnessThatCannotBeRolledBack(t *testing.T) {
 	}
 }
 
+func TestWitnessThatMayBeRevertedNeedsVerifiedNode(t *testing.T) {
+	for isVerified, expected := range map[bool]error{false: ErrNoEvidence, true: nil} {
+		o := observeRestartedShard(0)
+		o.Reports, o.Witness.Stored.MayBeReverted = o.Reports[:2], true
+		o.Reports[1].Acceptor.IsVerified = isVerified
+		writeWitness(&o, 0)
+		if err := Decide(o).Err; !errors.Is(err, expected) {
+			t.Errorf("isVerified %t: error %v, expected %v", isVerified, err, expected)
+		}
+	}
+}
+
 func TestEntryOfWitnessNeedsPromiseOrFlag(t *testing.T) {
 	o := observeRestartedShard(0)
 	ballot, entry := Ballot{Counter: 3}, EncodeEntry(Entry{Parent: o.History.GetHead(), Voters: Voters{1}})
