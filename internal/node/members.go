@@ -1,14 +1,19 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/membership"
 	"lodestone.example/lodestone.git/internal/replica"
 )
+
+const successorSearchInterval = 2 * time.Second
 
 // memberSources holds what the members of node.topology follow from.
 type memberSources struct {
@@ -45,6 +50,40 @@ func (n *node) updateMembers() {
 	n.peerClient.UpdateAddresses(&topology.Topology{InitialShards: members.Shards})
 	n.topology.SetMembers(members)
 	n.peerServer.DisconnectRetiredNodes()
+}
+
+// findSuccessors runs until the catalog is confirmed. A node on an empty or old disk must fetch the records of replaced
+// nodes, and all addresses in its cluster file can be retired. The registrations in etcd name those of the successors.
+func (n *node) findSuccessors(ctx context.Context) {
+	keys := n.host.GetRegistry().GetIncarnationKeys(n.topology.ClusterID, n.own.Shard)
+	for attempt := 0; wait.Sleep(ctx, successorSearchInterval) && !n.catalog.HasConfirmedCopy(); attempt++ {
+		addresses, err := keys.ReadSuccessorAddresses(ctx, attempt)
+		if err != nil {
+			n.Logger.Debug("cannot read the addresses of successors", "error", err)
+			continue
+		}
+		n.fetchCatalogFrom(addresses)
+	}
+}
+
+// fetchCatalogFrom calls the unreachable nodes of this shard at addresses, by name, for one fetch. The catalog and the
+// cluster file then decide the addresses again, because a registration can be outdated.
+func (n *node) fetchCatalogFrom(addresses map[string]string) {
+	listed := n.topology.GetReplicas(n.own.Shard)
+	redirected := listed
+	for replica, member := range listed {
+		if address := addresses[member.Name]; address != "" && member.Name != n.Name && n.peerClient.IsSuspected(member.Name) {
+			redirected[replica].PeerAddress = address
+		}
+	}
+	if redirected == listed {
+		return
+	}
+	n.peerClient.UpdateAddresses(&topology.Topology{InitialShards: [][topology.ReplicaCount]topology.Node{redirected}})
+	n.catalog.FetchFromShardPeers()
+	n.members.mutex.Lock()
+	defer n.members.mutex.Unlock()
+	n.updateMembers()
 }
 
 // reportReplacement ends the process with the exit code that keeps its service from starting it again.

@@ -248,6 +248,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	n.addCleanup(tables.Close)
 	n.addCleanup(n.peerServer.Close)
 	n.runUntilCleanup(tables.JoinCluster)
+	n.runUntilCleanup(n.findSuccessors)
 	findTable := func(uuid string) *schema.Table {
 		if table := tables.GetState().FindTableByUUID(uuid); table != nil {
 			return table.Definition

@@ -134,3 +134,24 @@ func TestReplacedNodeDoesNotSupersedeSuccessorWithoutCatalog(t *testing.T) {
 		t.Errorf("%s has exited", <-exits)
 	}
 }
+
+// The cluster file of the first node has only retired addresses for its peers.
+func TestEmptyNodeFindsSuccessorsOfBothPeers(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.keepClusterFile()
+	f.repeatAndExtend(5)
+	for _, replaced := range f.Nodes[1:] {
+		f.waitUntilHealthy()
+		replaced.Kill()
+		port := f.reservePorts(3)
+		f.waitForCommand(fmt.Sprint("replace-node --name ", replaced.Name, " --host 127.0.0.1 --base-port ", port), 0, "expects "+replaced.Name)
+		f.startSuccessor(replaced.Name, port)
+	}
+	f.waitUntilHealthy()
+	require.NoError(t, f.Nodes[0].Erase())
+	clustertest.StartNodes(t, f.Nodes[0])
+	f.waitUntilHealthy()
+	if rowCount, expected := f.countShardRows(1), f.query("SELECT count() FROM events"); rowCount != expected || rowCount == "0" {
+		t.Errorf("the empty node has %s rows, expected %s", rowCount, expected)
+	}
+}

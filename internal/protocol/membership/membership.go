@@ -6,6 +6,7 @@ package membership
 
 import (
 	"slices"
+	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
@@ -75,4 +76,10 @@ func GetRegistrationName(members topology.Members, node topology.Node) string {
 		return node.Name
 	}
 	return node.Name + "@" + node.PeerAddress
+}
+
+// ParseRegistrationName inverts GetRegistrationName. peerAddress is empty unless the node is a successor.
+func ParseRegistrationName(registrationName string) (nodeName, peerAddress string) {
+	nodeName, peerAddress, _ = strings.Cut(registrationName, "@")
+	return nodeName, peerAddress
 }

@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/membership"
 )
 
 // Incarnation is one process of a node.
@@ -56,6 +57,18 @@ func (k IncarnationKeys) ReadRegistrations(ctx context.Context, attempt int) (ma
 		registrations[string(stored.Key[len(k.prefix):])] = registration
 	}
 	return registrations, nil
+}
+
+// ReadSuccessorAddresses returns, by the name of each node that was replaced, the peer address of the successor that registered last.
+func (k IncarnationKeys) ReadSuccessorAddresses(ctx context.Context, attempt int) (map[string]string, error) {
+	registrations, err := k.ReadRegistrations(ctx, attempt)
+	addresses, revisions := map[string]string{}, map[string]int64{}
+	for key, registration := range registrations {
+		if name, address := membership.ParseRegistrationName(key); address != "" && registration.stored.ModRevision > revisions[name] {
+			addresses[name], revisions[name] = address, registration.stored.ModRevision
+		}
+	}
+	return addresses, err
 }
 
 // ReplaceRegistration writes incarnation, unless the key of the node has changed since previous was read.

@@ -157,7 +157,7 @@ func (c *Catalog) confirmAtStart() {
 	ctx, cancel := context.WithTimeout(c.ctx, startTimeout)
 	defer cancel()
 	if _, err := c.confirm(ctx); err != nil {
-		c.fetchFromNodes(startTimeout, c.listShardPeers())
+		c.FetchFromShardPeers()
 	}
 	close(c.hasCaughtUp)
 	// The adoption of another history takes the confirmation back.
@@ -189,6 +189,9 @@ func (c *Catalog) fetchFromNodes(timeout time.Duration, names []string) {
 	defer cancel()
 	wait.RunAll(maximumConcurrentCalls, len(names), func(index int) error { return c.fetch(ctx, names[index]) })
 }
+
+// FetchFromShardPeers makes one attempt to fetch the entries that the other nodes of this shard have.
+func (c *Catalog) FetchFromShardPeers() { c.fetchFromNodes(startTimeout, c.listShardPeers()) }
 
 // followPeers polls a node of this shard, a voter, and the diverged nodes, which are forgotten once they have adopted or stopped.
 func (c *Catalog) followPeers() {
