@@ -17,6 +17,8 @@ No insert needs the checkpoint: it only replaces lost journals.
 
 The leader completes it in steps between its appends, at the same rate. A successor reuses the stored chunks. A checkpoint that the shard's share covers in 0.1 s is still written first, and so is that of a forced restore.
 
+[LOSS-207](bugs/LOSS-207.md) has since limited partial checkpoints to restores in which all three journals are current, so one surviving journal suffices.
+
 **Cost.** If two journals are lost before the checkpoint is complete, the group needs the flags of a wiped registry. The restore command returns only afterwards. An idle shard needs 8 or 9 transactions instead of 3.
 
 ## Smaller causes

@@ -10,6 +10,7 @@ ClickHouse here is the embedded 26.7, with `non_replicated_deduplication_window`
 | Case | Verdict | Reason | ClickHouse |
 | --- | --- | --- | --- |
 | [LOSS-18](bugs/LOSS-18.md), [WRONG-34](bugs/WRONG-34.md): two old disks and a wipe | Stands | In the test, the third replica is down from before the copy, so no disk has a trace of the later entries. A higher etcd revision also follows any other write. A refusal would stop every restart after a wipe. | Not run |
+| [LOSS-20](bugs/LOSS-20.md), [LOSS-202](bugs/LOSS-202.md): what remains of them | Not yet checked by anyone else | Each needs a running replica that was cut off throughout. It then sees a restart, or a wipe, with one replica down. A refusal would stop those. | Does not apply |
 | [LOSS-51](bugs/LOSS-51.md): an omitted `DEFAULT now()` has changed | Stands | A retry and a second event are the same bytes at the same time. | 2 rows. With `today()` unchanged, 1. |
 | LOSS-51: 17 drops of such columns; a salvage after the drop | **Does not stand** | The value is the same there. The cluster had forgotten the column, or did not look. Both are now refused: `TestDropOfVaryingDefaultWaitsForWindowAfterSixteen`, `TestSalvageHoldsInsertAfterDropOfVaryingDefault`. | 2 rows after one drop |
 | [WRONG-07](bugs/WRONG-07.md): encoded again after `DROP COLUMN` | Stands | `(1)` can repeat `(1, 7)` or have been `(1, 8)`. The stored hash covers the dropped value, so a refusal cannot be limited to rows that match. It would stop all inserts without a token for a window after each drop. | 2 rows; 1 without the drop |

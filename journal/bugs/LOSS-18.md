@@ -16,6 +16,9 @@ Tests that expected the automatic recovery now run the command, and require the 
 **What no rule can fix.** Stop a shard, and copy two disks. In one run, wipe the registry and start the shard. In another, first let those two save an insert or DDL,
 and put the copies back. Every disk and key is then equal in both runs. The first must resume without an operator, so the second does too.
 
+Evidence from outside the bytes was considered, and not built. The inode number of a file shows a copy by `cp` or `rsync`, but no snapshot of a volume. It would also stop the documented return to copies of all disks, which erases the coordinators.
+A witness in another shard would need a further synchronous write for each insert, and a cluster of one shard has none.
+
 **The wait beside two intact disks is needed.** A check that passed on 9e569eb erases one holder's disk, wipes the registry, and restarts the other holder and a lagging replica.
 Take a second run, in which the holder's disk is copied at that point, both holders save a further insert, and the copy is put back. The disks and keys of both runs are equal.
 Resuming in the first would lose that insert in the second, and the empty disk is a sign that a harmless restart lacks.
