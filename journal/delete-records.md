@@ -32,4 +32,4 @@ The new keys parse as records in 81409328, which then refuses them with code 600
 | Immutable objects, each of which removes the earlier ones | A listing can miss both the old and the new one. |
 | **One object that is replaced** | Concurrent writers can lose an update. That weakens only the evidence, and the node that finishes the delete writes it again. |
 
-Times decide only whether a delete from the catalog or another destination is expected, and never whether one is applied.
+Times decide only where nothing else orders a delete and a backup: whether one from the catalog or another destination is expected, and [whether a copied record is older](bugs/LOSS-474.md).

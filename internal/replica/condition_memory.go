@@ -93,10 +93,6 @@ func (h *Host) createBorrow(table *schema.Table, compile func(context.Context) (
 // CreateRestoredDelete returns a delete that has followed a backup, for all inserts of the files that a RESTORE imports into table.
 // compile returns its condition and the memory of that, which counts against the budget as that of any other delete.
 func (h *Host) CreateRestoredDelete(ctx context.Context, table *schema.Table, compile func(context.Context) (part.RowCondition, int64, error)) (part.Delete, error) {
-	g, err := h.getGroup(table.UUID)
-	if err != nil {
-		return part.Delete{}, err
-	}
 	condition, sizeBytes, err := compile(ctx)
 	if err != nil {
 		return part.Delete{}, err
@@ -107,7 +103,11 @@ func (h *Host) CreateRestoredDelete(ctx context.Context, table *schema.Table, co
 			condition, _, err := compile(ctx)
 			return condition, err
 		}),
-		ReportFailedRow: func(row part.FailedRow) { g.reportFailedRow(restoredConditionID, row) },
+		ReportFailedRow: func(row part.FailedRow) {
+			if g, err := h.getGroup(table.UUID); err == nil { // The table can have been dropped.
+				g.reportFailedRow(restoredConditionID, row)
+			}
+		},
 	}, nil
 }
 

@@ -6,6 +6,8 @@
 
 **Fix.** It selects them again, up to 20 times, and keeps each finished copy whose name and views still match.
 
+**A sibling.** A database omitted every table whose name began like a temporary one, such as `_tmp_create_report`. Only the generated names are omitted now (`TestStatementsOnThreeShards/names`).
+
 **Cost.** A finished table that was renamed meanwhile is uploaded again.
 
 **Test.** `TestTablesChangeDuringStatements`.

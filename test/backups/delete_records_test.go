@@ -1,10 +1,16 @@
 package backups
 
 import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
@@ -62,6 +68,7 @@ func TestDeleteRecordsOfThreeClusters(t *testing.T) {
 	third := startFixture(t, 1, origin.directory, offsite)
 	for name, test := range map[string]func(origin, second, third *fixture, offsiteDirectory string){
 		"histories": testDeletesOfOtherClusters, "ends": testLostLastRecords, "destinations": testLaterDestination, "mounts": testUnmountedDestination,
+		"copied": testRecordCopiedAfterBackup,
 	} {
 		origin.runSubtest(name, func(f *fixture) { test(f, second.forTest(f.t), third.forTest(f.t), offsite.Directory) })
 	}
@@ -122,6 +129,31 @@ func testLaterDestination(origin, second, third *fixture, offsiteDirectory strin
 	mount()
 	third.requireRefusedRestore(table, offsite, "lacks the record of the DELETE")
 	second.requireRefusedRestore(table, offsite, "have deleted rows from their own copies")
+}
+
+// A wrong DELETE is undone, and its record reaches the destination of a later backup only afterwards.
+func testRecordCopiedAfterBackup(origin, second, _ *fixture, offsiteDirectory string) {
+	const table, first = "copied.t", "Disk('local', 'copied')"
+	origin.createPeople(table)
+	origin.runStatements("BACKUP TABLE "+table+" TO "+first, "DELETE FROM "+table+" WHERE id > 1 SETTINGS mutations_sync = 2")
+	deleteTime, recordPath := time.Now(), origin.listLineageFiles(origin.directory, table, "*_*")[0]
+	origin.runStatements("DROP TABLE " + table)
+	time.Sleep(time.Until(deleteTime.Add(time.Second))) // A record has whole seconds.
+	for path, f := range map[string]*fixture{"origin": origin, "second": second} {
+		f.runStatements("RESTORE TABLE "+table+" FROM "+first+" SETTINGS allow_deleted_rows = 1", "BACKUP TABLE "+table+" TO Disk('offsite', 'copied-"+path+"')")
+	}
+	copiedPath := filepath.Join(offsiteDirectory, strings.TrimPrefix(recordPath, origin.directory))
+	require.NoError(origin.t, os.Link(recordPath, copiedPath))
+	origin.requireRestoredIDs(table, "Disk('offsite', 'copied-origin')", "[1,2,3,4]")
+	// The catalog of the second cluster has never had the delete, and the times are too close to decide.
+	origin.requireRefusedRestore(table, "Disk('offsite', 'copied-second')", "can precede or follow")
+
+	var stored struct{ Content json.RawMessage }
+	content, err := os.ReadFile(copiedPath)
+	require.NoError(origin.t, errors.Join(err, json.Unmarshal(content, &stored), os.Remove(copiedPath)))
+	older := regexp.MustCompile(`"time":"\d{4}`).ReplaceAll(stored.Content, []byte(`"time":"2020`))
+	require.NoError(origin.t, os.WriteFile(copiedPath, fmt.Appendf(nil, `{"format_version":1,"sha256":"%x","content":%s}`, sha256.Sum256(older), older), 0o600))
+	origin.requireRestoredIDs(table, "Disk('offsite', 'copied-second')", "[1,2,3,4]")
 }
 
 func testUnmountedDestination(f, _, _ *fixture, offsiteDirectory string) {

@@ -9,10 +9,14 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/config"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/storage/objectstore"
 )
@@ -102,9 +106,33 @@ func TestS3Faults(t *testing.T) {
 		}
 	})
 
-	f := startFixture(t, 1, "", destination)
+	f := startFixtureWithOptions(t, localcluster.Options{Configure: func(c *config.Config) {
+		c.BackupDestinations, c.Limits.MemoryMiB = []config.BackupDestination{destination}, 256
+	}})
+	f.runSubtest("budget", func(f *fixture) { testConditionsBeyondBudget(f, server) })
 	f.runSubtest("conflicts", func(f *fixture) { testRefusedConditionalWrites(f, server) })
 	f.runSubtest("throttling", func(f *fixture) { testThrottledBackup(f, server) })
+}
+
+// The budget of 32 MiB has no room for all these sets, so the restore must read some again instead of keeping them.
+func testConditionsBeyondBudget(f *fixture, server *gatedServer) {
+	const deleteCount = 3
+	f.runStatements("CREATE TABLE budget.t (id UInt32) ORDER BY id", "INSERT INTO budget.t VALUES (0), (1), (2), (3)", "BACKUP TABLE budget.t TO Disk('s3', 'budget')")
+	for id := range deleteCount {
+		f.runStatements(fmt.Sprintf("DELETE FROM budget.t WHERE id IN (SELECT toUInt32(number * 4000 + %d) FROM numbers(1000000)) SETTINGS mutations_sync = 2", id))
+	}
+	var readCount atomic.Int32
+	server.interceptRequests(f.t, func(w http.ResponseWriter, request *http.Request, proxy http.Handler) {
+		if strings.Contains(request.URL.Path, "/.deletes/") && strings.Contains(path.Base(request.URL.Path), "_") {
+			readCount.Add(1)
+		}
+		proxy.ServeHTTP(w, request)
+	})
+	f.runStatements("RESTORE TABLE budget.t AS budget.copy FROM Disk('s3', 'budget')")
+	if f.requireResult("SELECT id FROM budget.copy", "3"); readCount.Load() <= 2*deleteCount {
+		f.t.Errorf("the restore has read %d records, expected more than one for the plan and one for the load of each of %d", readCount.Load(), deleteCount)
+	}
+	f.requireError("INSERT INTO budget.copy VALUES (2)", errcode.BadArguments, "matches the DELETE")
 }
 
 // The first write of the list of parts is refused, and stores nothing.

@@ -33,6 +33,7 @@ func TestStatementsOnThreeShards(t *testing.T) {
 	f.runSubtest("counted", testViewsDoNotCountRemovedInsertsAgain)
 	f.runSubtest("reports", testViewsReadRestoredDatabase)
 	f.runSubtest("fallback", testFallbackTokenAfterRestore)
+	f.runSubtest("names", testNamesLikeTemporaryOnes)
 	f.runSubtest("columns", testChangedColumnsAndPartitions)
 	f.runSubtest("partitions", testPartitions)
 	f.runSubtest("damage", testDamagedObjects)
@@ -275,6 +276,11 @@ func testChangedColumnsAndPartitions(f *fixture) {
 	f.requireResult("SELECT user, cost, toTypeName(cost) FROM columns.one", "corrected\t7\tInt32")
 	f.runStatements("ALTER TABLE columns.copy DROP PARTITION 1")
 	f.requireResult("SELECT countIf(day = 1), countIf(cost != id) FROM columns.copy", "0\t0")
+}
+
+func testNamesLikeTemporaryOnes(f *fixture) {
+	f.runStatements("CREATE TABLE names._tmp_create_report "+eventColumns, "BACKUP DATABASE names TO File('names')", "RESTORE DATABASE names AS names2 FROM File('names')")
+	f.requireResult("EXISTS TABLE names2._tmp_create_report", "1")
 }
 
 func testPartitions(f *fixture) {

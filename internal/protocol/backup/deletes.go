@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -81,6 +82,21 @@ func (h Horizon) Precedes(id DeleteID) bool {
 	// The version of the backed-up table says nothing about another history of that table.
 	isListedIfEarlier := h.ClusterID != "" && id.ConditionID != "" && id.TableUUID == h.TableUUID
 	return isListedIfEarlier || id.Version > h.Versions[id.TableUUID]
+}
+
+// IsOwnHistory reports whether d is from the table and the cluster of the backup, as far as both name one. h orders those exactly.
+func (h Horizon) IsOwnHistory(d Delete) bool {
+	return d.TableUUID == h.TableUUID && (h.ClusterID == "" || d.ClusterID == "" || d.ClusterID == h.ClusterID)
+}
+
+// AddEarlierDelete returns h with a delete of another history that precedes the backup, although the backup has not seen it.
+func (h Horizon) AddEarlierDelete(id DeleteID) Horizon {
+	index, _ := slices.BinarySearch(h.EarlierDeletes, id.getShortForm())
+	h.EarlierDeletes, h.Versions = slices.Insert(slices.Clone(h.EarlierDeletes), index, id.getShortForm()), maps.Clone(h.Versions)
+	if id.TableUUID != h.TableUUID {
+		h.Versions[id.TableUUID] = max(h.Versions[id.TableUUID], id.Version)
+	}
+	return h
 }
 
 // Covers reports whether d has followed the backup, and is about its rows. Another table of the lineage counts only if it has taken the name

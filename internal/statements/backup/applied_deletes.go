@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -23,6 +22,9 @@ import (
 )
 
 // This file finds the deletes that a RESTORE applies, and the evidence that it has them all.
+
+// maximumClockSkew bounds the difference of two clusters' clocks, together with the time from the start of a DELETE to its record.
+const maximumClockSkew = 15 * time.Minute
 
 // deleteSearch finds the deletes that have followed the backup of one table.
 type deleteSearch struct {
@@ -69,6 +71,9 @@ func (r *statementRun) listAppliedDeletes(ctx context.Context, stored *root, tab
 		if err := s.records[index].checkColumns(table.Record.Definition); err != nil {
 			return nil, s.refuse(err)
 		}
+		if record := s.records[index]; s.measureAge(record) >= time.Second { // A record has whole seconds.
+			return nil, s.refuse(fmt.Errorf("the DELETE of %s UTC in the record %s can precede or follow it", record.Time.Format(time.DateTime), getDeleteKey(table.Record.Definition, record.Delete)))
+		}
 		applied = append(applied, s.records[index])
 	}
 	return applied, nil
@@ -82,6 +87,15 @@ func (r *statementRun) checkChosenClusters() error {
 		}
 	}
 	return nil
+}
+
+// measureAge returns by how much a delete that the backup has not seen is older than it. Its record can have reached the destination later,
+// as a copy, and only the times order the deletes of another history.
+func (s *deleteSearch) measureAge(record *deleteRecord) time.Duration {
+	if s.Horizon.IsOwnHistory(record.Delete) {
+		return 0
+	}
+	return s.root.Time.Sub(record.Time)
 }
 
 // isExpected takes a delete that the catalog or another destination has. The horizon can omit an earlier one that was never recorded in
@@ -159,6 +173,10 @@ func (s *deleteSearch) readRecords(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
+		if s.measureAge(record) >= maximumClockSkew {
+			s.Horizon = s.Horizon.AddEarlierDelete(record.DeleteID)
+			continue
+		}
 		record.Condition = nil
 		s.Recorded, s.records = append(s.Recorded, record.Delete), append(s.records, record)
 	}
@@ -195,32 +213,50 @@ func (d *deleteRecord) checkColumns(table *schema.Table) error {
 	return nil
 }
 
-// compileDeletes returns the deletes with keys, for the files of a backup whose columns table has. They apply to all its inserts.
-func (s *Service) compileDeletes(ctx context.Context, store *objectstore.Store, table *schema.Table, keys []string) (*part.Deletes, error) {
-	partitionIDs, compiled := make([]string, len(keys)), make([]part.Delete, len(keys))
-	for index, key := range keys {
-		var firstRead sync.Once // A condition that does not fit the memory of the node is read again for each file.
-		var err error
-		if compiled[index], err = s.Host.CreateRestoredDelete(ctx, table, func(ctx context.Context) (part.RowCondition, int64, error) {
-			record, err := readObject[deleteRecord](ctx, store, key)
-			if err != nil {
+// compiledDelete is a record within the node's budget for conditions. One that does not fit is read again for each use.
+type compiledDelete struct {
+	part.Delete
+	time        time.Time
+	partitionID string
+}
+
+func (s *Service) compileDelete(ctx context.Context, store *objectstore.Store, table *schema.Table, key string) (compiledDelete, error) {
+	record, err := readObject[deleteRecord](ctx, store, key)
+	if err != nil {
+		return compiledDelete{}, err
+	}
+	compiled := compiledDelete{time: record.Time, partitionID: record.PartitionID}
+	compiled.Delete, err = s.Host.CreateRestoredDelete(ctx, table, func(ctx context.Context) (_ part.RowCondition, _ int64, err error) {
+		stored := record
+		if stored == nil {
+			if stored, err = readObject[deleteRecord](ctx, store, key); err != nil {
 				return nil, 0, err
 			}
-			firstRead.Do(func() { partitionIDs[index] = record.PartitionID })
-			condition, err := deletes.CompileWithTypes(table, record.Columns, record.Condition)
-			if err != nil {
-				return nil, 0, err
-			}
-			return condition, condition.GetSizeBytes(), nil
-		}); err != nil {
+		}
+		condition, err := deletes.CompileWithTypes(table, stored.Columns, stored.Condition)
+		if err != nil {
+			return nil, 0, err
+		}
+		return condition, condition.GetSizeBytes(), nil
+	})
+	record = nil // It has served the first compilation.
+	return compiled, err
+}
+
+// compileDeletes returns the deletes of t.DeleteKeys, for the files of a backup whose columns table has. They apply to all its inserts.
+func (s *Service) compileDeletes(ctx context.Context, t *transfer, table *schema.Table) (_ *part.Deletes, err error) {
+	compiled := make([]compiledDelete, len(t.DeleteKeys))
+	for index, key := range t.DeleteKeys {
+		if compiled[index], err = s.compileDelete(ctx, t.backup.store, table, key); err != nil {
 			return nil, err
 		}
+		t.reportStep()
 	}
 	return &part.Deletes{Version: math.MaxUint64, List: func(_ context.Context, file *part.File, _ uint64) (listed []part.Delete, _ error) {
 		summary, err := file.Summary()
-		for index, d := range compiled {
-			if manifest.CoversPartition(partitionIDs[index], summary.PartitionID) {
-				listed = append(listed, d)
+		for _, d := range compiled {
+			if manifest.CoversPartition(d.partitionID, summary.PartitionID) {
+				listed = append(listed, d.Delete)
 			}
 		}
 		return listed, err

@@ -266,6 +266,9 @@ func (c *creation) prepareTable(ctx context.Context, table *ddl.Table) (prepared
 		}
 	}
 	listing, err := listDeletes(ctx, c.location.store, definition)
+	if markerKey := getMarkerKey(definition, c.root.ID); err == nil && !slices.Contains(listing.markerKeys, markerKey) {
+		err = errcode.New(errcode.BadArguments, "the listing of backup destination %s lacks %s, which the statement has written", c.location.store.Name, markerKey)
+	}
 	for _, d := range listing.deletes {
 		prepared.recorded = append(prepared.recorded, d.DeleteID)
 	}

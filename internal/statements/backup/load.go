@@ -54,7 +54,7 @@ func (s *Service) loadShard(ctx context.Context, t *transfer) error {
 // fillShard takes imports that begin with those of list.Parts.
 func (s *Service) fillShard(ctx context.Context, t *transfer, table *schema.Table, list *shardList, imports []replica.ImportRequest) error {
 	node, _ := s.Topology.FindNode(s.NodeName)
-	deletes, err := s.compileDeletes(ctx, t.backup.store, table, t.DeleteKeys)
+	deletes, err := s.compileDeletes(ctx, t, table)
 	if err == nil && t.HasViews {
 		err = s.loadCountedInserts(ctx, t, manifest.GroupID{Table: table.UUID, Shard: node.Shard}, list.CountedObjectCount)
 	}

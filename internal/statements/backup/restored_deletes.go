@@ -12,7 +12,7 @@ import (
 	rules "lodestone.example/lodestone.git/internal/protocol/backup"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/sql/layout"
-	"lodestone.example/lodestone.git/internal/statements/deletes"
+	"lodestone.example/lodestone.git/internal/storage/objectstore"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -36,12 +36,6 @@ type restoredConditions struct {
 	compiled     []compiledDelete
 }
 
-type compiledDelete struct {
-	*deletes.Condition
-	time        time.Time
-	partitionID string
-}
-
 func groupDeletes(destination string, records []*deleteRecord) (groups []schema.RestoredDeletes) {
 	for _, record := range records {
 		index := slices.IndexFunc(groups, func(g schema.RestoredDeletes) bool {
@@ -63,6 +57,16 @@ func groupDeletes(destination string, records []*deleteRecord) (groups []schema.
 
 // VisitOpenDeletes reads the records of table.ListOpenDeletes, one at a time. It fails if one is missing.
 func (s *Service) VisitOpenDeletes(ctx context.Context, table *schema.Table, visit func(RecordedDelete) error) error {
+	return s.visitOpenKeys(ctx, table, func(store *objectstore.Store, key string) error {
+		record, err := readDeleteRecord(ctx, store, table, key)
+		if err != nil {
+			return err
+		}
+		return visit(RecordedDelete{Time: record.Time, PartitionID: record.PartitionID, Columns: record.Columns, Condition: record.Condition})
+	})
+}
+
+func (s *Service) visitOpenKeys(ctx context.Context, table *schema.Table, visit func(store *objectstore.Store, key string) error) error {
 	for _, group := range table.ListOpenDeletes() {
 		store, err := s.findDestination(group.Destination)
 		if err != nil {
@@ -82,11 +86,7 @@ func (s *Service) VisitOpenDeletes(ctx context.Context, table *schema.Table, vis
 					store.Name, version, group.TableUUID)
 			}
 			for _, d := range listed {
-				record, err := readDeleteRecord(ctx, store, table, getDeleteKey(table, d))
-				if err == nil {
-					err = visit(RecordedDelete{Time: record.Time, PartitionID: record.PartitionID, Columns: record.Columns, Condition: record.Condition})
-				}
-				if err != nil {
+				if err := visit(store, getDeleteKey(table, d)); err != nil {
 					return err
 				}
 			}
@@ -106,9 +106,9 @@ func (s *Service) loadConditions(ctx context.Context, table *schema.Table) ([]co
 		return cache.compiled, nil
 	}
 	var compiled []compiledDelete
-	if err := s.VisitOpenDeletes(ctx, table, func(d RecordedDelete) error {
-		condition, err := deletes.CompileWithTypes(table, d.Columns, d.Condition)
-		compiled = append(compiled, compiledDelete{condition, d.Time, d.PartitionID})
+	if err := s.visitOpenKeys(ctx, table, func(store *objectstore.Store, key string) error {
+		d, err := s.compileDelete(ctx, store, table, key)
+		compiled = append(compiled, d)
 		return err
 	}); err != nil {
 		return nil, err
@@ -148,13 +148,21 @@ func (s *Service) CheckInsertedRows(ctx context.Context, table *schema.Table, ro
 }
 
 // matchesRow ignores a row for which the condition fails, as the delete has.
-func (d compiledDelete) matchesRow(ctx context.Context, table *schema.Table, rows *column.Block) (bool, error) {
-	input := &column.Block{RowCount: rows.RowCount, Vectors: column.MapSlice(d.ListColumns(), func(id schema.ColumnID) column.Vector {
+func (d compiledDelete) matchesRow(ctx context.Context, table *schema.Table, rows *column.Block) (hasMatch bool, err error) {
+	if d.Condition == nil {
+		err = d.Borrow(ctx, func(condition part.RowCondition, _ *part.Reader) (err error) {
+			d.Condition = condition
+			hasMatch, err = d.matchesRow(ctx, table, rows)
+			return err
+		})
+		return hasMatch, err
+	}
+	input := &column.Block{RowCount: rows.RowCount, Vectors: column.MapSlice(d.Condition.ListColumns(), func(id schema.ColumnID) column.Vector {
 		return rows.Vectors[slices.IndexFunc(table.Columns, func(c schema.Column) bool { return c.ID == id })]
 	})}
 	var matches []uint32
 	if err := part.IsolateFailures(ctx, input, func(slice *column.Block, firstRow int) error {
-		selected, err := d.SelectRows(ctx, slice)
+		selected, err := d.Condition.SelectRows(ctx, slice)
 		for index := 0; index < len(selected) && err == nil; index++ {
 			matches = append(matches, uint32(firstRow)+selected[index])
 		}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -11,8 +12,8 @@ import (
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
-// omittedPrefixes begin the names that a database or ALL omits: those of tables that a statement is filling, or that come with a view.
-var omittedPrefixes = []string{stagingPrefix, ddl.CreationPrefix, ddl.InnerTablePrefix}
+// temporaryNamePattern matches the random names of the tables that a statement is filling, and no other that begins like them.
+var temporaryNamePattern = regexp.MustCompile(`^(` + stagingPrefix + `[\w-]+\.[A-Z2-7]{26,}|` + ddl.CreationPrefix + `[0-9a-f-]{36})$`)
 
 // selection is what the elements of a statement name, among the objects of the catalog or of a backup.
 type selection struct {
@@ -92,6 +93,12 @@ func (c candidates) replaceViewByTable(selected *selection, table *selectedTable
 	}
 }
 
+func (c candidates) isOwnedByView(table *ddl.Table) bool {
+	return strings.HasPrefix(table.Definition.Name, ddl.InnerTablePrefix) && slices.ContainsFunc(c.tables, func(other *ddl.Table) bool {
+		return other.Definition.View != nil && other.Definition.View.OwnsTarget && other.Definition.View.TargetUUID == table.Definition.UUID
+	})
+}
+
 func (c candidates) findTableByUUID(tableUUID string) *ddl.Table {
 	return c.findTable(func(table *ddl.Table) bool { return table.Definition.UUID == tableUUID })
 }
@@ -133,7 +140,7 @@ func (c candidates) addDatabases(selected *selection, element sql.BackupElement,
 	}
 	for _, table := range c.tables {
 		name := ddl.GetName(table.Definition)
-		isOmitted := slices.ContainsFunc(omittedPrefixes, func(prefix string) bool { return strings.HasPrefix(name.Name, prefix) }) ||
+		isOmitted := temporaryNamePattern.MatchString(name.Name) || c.isOwnedByView(table) ||
 			slices.ContainsFunc(element.ExceptTables, func(except sql.TableName) bool {
 				return ddl.Qualify(except, cmp.Or(element.Name.Database, sessionDatabase)) == name
 			})
