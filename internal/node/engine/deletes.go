@@ -182,6 +182,9 @@ func (e *Engine) applyDeletes(ctx context.Context, request *maintenanceRequest) 
 	if err := e.config.Host.PrepareFinish(ctx, request.TableUUID, request.TableVersion); err != nil {
 		return err
 	}
+	if err := e.hideLoggedValues(request.TableUUID, request.TableVersion); err != nil {
+		return fmt.Errorf("erase values from the query log: %w", err)
+	}
 	return e.config.Projections.RemoveOutdatedStates(ctx, request.TableUUID)
 }
 

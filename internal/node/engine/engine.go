@@ -73,7 +73,9 @@ type Engine struct {
 	archiveWrites singleflight.Group
 	// deleteFailures maps the UUID of a table with unfinished deletes to a deleteFailure.
 	deleteFailures sync.Map
-	rowCheckSlots  *semaphore.Weighted
+	// loggedDeleteVersions maps the UUID of a table to the version of the last DELETE for which hideLoggedValues has run.
+	loggedDeleteVersions sync.Map
+	rowCheckSlots        *semaphore.Weighted
 }
 
 // New returns an engine and registers its handlers with config.PeerServer.

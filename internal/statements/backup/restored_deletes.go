@@ -12,6 +12,7 @@ import (
 	rules "lodestone.example/lodestone.git/internal/protocol/backup"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/sql/layout"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/storage/objectstore"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -131,7 +132,7 @@ func (s *Service) CheckInsertedRows(ctx context.Context, table *schema.Table, ro
 	compiled, err := s.loadConditions(ctx, table)
 	if err != nil {
 		return errcode.New(errcode.TableIsReadOnly, "the restored table %s cannot read the deletes that have followed its backup: %v; "+
-			"if they are gone for good, run ALTER TABLE %[1]s FORGET RESTORED DELETES", table.GetQualifiedName(), err)
+			"if they are gone for good, run ALTER TABLE %[1]s FORGET RESTORED DELETES", ddl.GetName(table), err)
 	}
 	for _, d := range compiled {
 		hasMatch, err := d.matchesRow(ctx, table, rows)
@@ -141,7 +142,7 @@ func (s *Service) CheckInsertedRows(ctx context.Context, table *schema.Table, ro
 		if hasMatch {
 			return errcode.New(errcode.BadArguments, "a row matches the DELETE of %s UTC, which has followed the backup of the restored table %s. "+
 				"To send rows again, run ALTER TABLE %[2]s SUSPEND RESTORED DELETES before, and REPEAT RESTORED DELETES after. "+
-				"If such rows are new and should stay, run ALTER TABLE %[2]s FORGET RESTORED DELETES", d.time.Format(time.DateTime), table.GetQualifiedName())
+				"If such rows are new and should stay, run ALTER TABLE %[2]s FORGET RESTORED DELETES", d.time.Format(time.DateTime), ddl.GetName(table))
 		}
 	}
 	return nil
