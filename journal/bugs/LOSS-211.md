@@ -7,7 +7,7 @@ and every value of the other column were lost.
 
 **Fix.** Half suffices for the refusal, which names the ways out.
 
-**Cost.** A real header such as `a,note` for the string columns `a` and `b` is refused too, although ClickHouse accepts it. It needs `INSERT INTO t (a)`. A test that accepted it now has that list.
+**Cost.** A real header such as `a,note` for the string columns `a` and `b` is refused too, although ClickHouse accepts it. It needs `INSERT INTO t (a)`. A test that accepted it now has only that column.
 
 **Not changed.** A line in which most cells are names at their own positions stays a header. A line of only separators is still skipped if a column is neither a string nor `Nullable`:
 spreadsheets write it for an empty row, and the bytes equal a row of defaults, so a refusal would reject their ordinary exports.

@@ -14,3 +14,4 @@ Parts with records and no rows would cover all of them, but change drops, merges
 **Cost.** In those 30 days the writer evaluates the TTL of such inserts, and a backfill with tokens of expired rows is refused.
 
 **Test.** `TestViewDoesNotCountRetryAfterLossOfJournals`.
+`TestExpectedFailureViewCountsRetryAfterTruncateAndLossOfJournals` shows what is left.

@@ -1,6 +1,6 @@
 # WRONG-206: results that lacked rows after a forced restore were not marked
 
-**Found by** a model that wrote none of the code, by reading the manual, which described it as a limit.
+**Partly fixed. Found by** a model that wrote none of the code, by reading the manual, which described it as a limit.
 
 **Cause.** The mark said only whether a leader had confirmed the position.
 
@@ -14,3 +14,4 @@ that was not acknowledged, or equals one that it has.
 **Cost.** One flag in a report and in a reply. A streamed union whose later branch is the first to need the mark gets code 369, as it does without a registry.
 
 **Tests.** `TestAssumedLostReplicaReturnsItsRowsOnce`, `TestOldDiskDoesNotUndoDiscard`. The history check accepts the mark after a forced restore, and checks such a read as an unmarked one.
+`TestExpectedFailureSequentialReadIsNotMarkedBesideHeldInsert` shows what is left.

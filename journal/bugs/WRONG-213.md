@@ -13,4 +13,7 @@ Holding those would hold every insert of every fork; [held-inserts.md](../held-i
 
 **Cost.** The cluster is `DEGRADED` until the retry or an operator's decision.
 
+The scenario `late-commit-follows-delete` relied on the late write. It now reaches it through an uncertain epoch start, and still detects its mutation.
+
 **Test.** The scenario `unacknowledged-insert-after-trim`, and the mutation `unproven-attempt-is-held`.
+`TestExpectedFailureUnacknowledgedInsertAppearsAfterFork` shows what is left.

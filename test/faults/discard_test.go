@@ -127,3 +127,11 @@ func findDiscardLists(t *testing.T, node *clustertest.Node) []string {
 	require.NoError(t, err)
 	return paths
 }
+
+// It is correct that a read which forbids stale results fails, or is marked, while it lacks saved rows.
+func TestExpectedFailureSequentialReadIsNotMarkedBesideHeldInsert(t *testing.T) {
+	t.Parallel()
+	f, _ := startWithLostPartition(t)
+	f.omitRemainder()
+	f.requireCount(f.Nodes[0], " SETTINGS select_sequential_consistency = 1", 0, false)
+}

@@ -113,6 +113,26 @@ func TestDroppedRowsThatViewLacksAreHeld(t *testing.T) {
 	f.requireCounts("[(0,2),(1,2)]", "0")
 }
 
+func (f viewFixture) restoreFromParts() {
+	f.t.Helper()
+	for _, node := range f.Nodes {
+		f.query(node, "SYSTEM SYNC REPLICA source")
+	}
+	killNodes(f.Nodes...)
+	f.startWithoutJournals()
+	f.requireCommand("restore --from-parts --void-missing --keep-unproven", 0) // Shard 2 has no rows.
+}
+
+// It is correct that the view has the 2 rows of batch 0 once.
+func TestExpectedFailureViewCountsRetryAfterTruncateAndLossOfJournals(t *testing.T) {
+	t.Parallel()
+	f := startViewFixture(t, "")
+	f.query(f.holder, "TRUNCATE TABLE source")
+	f.restoreFromParts()
+	f.query(f.holder, buildViewInsert(0))
+	f.requireCounts("[(0,4)]", "2")
+}
+
 // Batch 0 has lost a partition to a drop, and batch 1 its only one to the TTL. No part file has a record of those rows.
 func TestViewDoesNotCountRetryAfterLossOfJournals(t *testing.T) {
 	t.Parallel()
@@ -122,12 +142,7 @@ func TestViewDoesNotCountRetryAfterLossOfJournals(t *testing.T) {
 	f.query(f.holder, "ALTER TABLE source DROP PARTITION 1")
 	f.query(f.holder, archiveView)
 	f.survivor.WaitForResult(t, countSourceRows, "1")
-	for _, node := range f.Nodes {
-		f.query(node, "SYSTEM SYNC REPLICA source")
-	}
-	killNodes(f.Nodes...)
-	f.startWithoutJournals()
-	f.requireCommand("restore --from-parts --void-missing --keep-unproven", 0) // Shard 2 has no rows.
+	f.restoreFromParts()
 	for _, retry := range []string{buildViewInsert(0), expired} {
 		_, err := f.holder.ExecuteWithRetries(t, client.Request{Query: retry})
 		require.Contains(t, fmt.Sprint(err), "has lost the record of which such inserts the materialized views have counted")

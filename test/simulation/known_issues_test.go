@@ -71,3 +71,17 @@ func TestExpectedFailureIsolatedReplicaAcceptsRevertOfEtcdMemory(t *testing.T) {
 		t.Errorf("violation %q, expected the fork of the known issue", failure)
 	}
 }
+
+// No client has seen the insert succeed, so it is correct that it stays absent. Its file equals that of a saved one that the fork has lost.
+func TestExpectedFailureUnacknowledgedInsertAppearsAfterFork(t *testing.T) {
+	runKnownIssue(t, func(s *script, r1, r2, r3 *node) {
+		unknown := s.createInsertInto("3")
+		s.journalAtLeaderOnly(unknown)
+		r3.crash()
+		s.forkAt(r3, r2, r1)
+		s.connectAll()
+		r1.start()
+		s.waitForSync(r3, r1, r2)
+		s.checkCopies(unknown, "3", 1)
+	})
+}
