@@ -13,4 +13,5 @@ A generation in the projection's ID would rebuild all partitions.
 
 **Cost.** From the first file with deleted rows in a partition, a replica reads the insert records of each file once.
 
-**Tests.** `TestShortcutsChangeNoAnswer` stops a replica across three loads. `TestProjectionsAndCachesChangeNoResult` has the quick statements. The case of `--abandon-ddl` has no test.
+**Tests.** `TestShortcutsChangeNoAnswer` stops a replica across three loads. `TestProjectionsAndCachesChangeNoResult` has the quick statements.
+`TestProjectionForgetsAbandonedDelete` shows the same bug after `--abandon-ddl`, in 3 of 3 runs of v0.4.

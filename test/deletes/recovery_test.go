@@ -200,13 +200,15 @@ func TestDamagedFileIsListedAsOlder(t *testing.T) {
 	}
 }
 
-// abandonDelete gives up a DELETE of user 1, which only the first two replicas have. The holder keeps its disk, and stays down.
-func (f *fixture) abandonDelete() (holder, erased *clustertest.Node) {
+// abandonDelete gives up a DELETE of user 1, which only the first two replicas have. The holder runs laterStatements, keeps its disk,
+// and stays down.
+func (f *fixture) abandonDelete(laterStatements ...string) (holder, erased *clustertest.Node) {
 	f.t.Helper()
 	holder, erased, survivor := f.Nodes[0], f.Nodes[1], f.Nodes[2]
 	f.waitForCommand("status", 0, "HEALTHY")
 	survivor.Kill()
 	f.erase(1, 1)
+	f.run(laterStatements...)
 	holder.Kill()
 	require.NoError(f.t, erased.Erase())
 	f.wipeRegistry()
