@@ -144,8 +144,10 @@ func TestViewDoesNotCountRetryAfterLossOfJournals(t *testing.T) {
 	f.survivor.WaitForResult(t, countSourceRows, "1")
 	f.restoreFromParts()
 	for _, retry := range []string{buildViewInsert(0), expired} {
-		_, err := f.holder.ExecuteWithRetries(t, client.Request{Query: retry})
-		require.Contains(t, fmt.Sprint(err), "has lost the record of which such inserts the materialized views have counted")
+		// A replica can have been killed before it had deleted the expired file. The retry is then a duplicate, and the view must be exact too.
+		if _, err := f.holder.ExecuteWithRetries(t, client.Request{Query: retry}); err != nil || retry != expired {
+			require.Contains(t, fmt.Sprint(err), "has lost the record of which such inserts the materialized views have counted")
+		}
 	}
 	f.query(f.holder, "INSERT INTO source SETTINGS insert_deduplication_token = 'new' VALUES (2, 2), (2, 4)")
 	f.query(f.holder, "INSERT INTO source SETTINGS insert_shard_id = 1, insert_deduplicate = 0 VALUES (1, 3)")
