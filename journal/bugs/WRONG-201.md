@@ -13,5 +13,7 @@ Parts with records and no rows would cover all of them, but change drops, merges
 
 **Cost.** In those 30 days the writer evaluates the TTL of such inserts, and a backfill with tokens of expired rows is refused.
 
+The history check sends such rows on purpose. It accepts the refusal only for them, only after `--from-parts`, and takes it as no promise.
+
 **Test.** `TestViewDoesNotCountRetryAfterLossOfJournals`.
 `TestExpectedFailureViewCountsRetryAfterTruncateAndLossOfJournals` shows what is left.

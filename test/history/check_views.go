@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -28,6 +29,12 @@ func checkGrowth(history *History) []Violation {
 	return checkCountedBatches(history, TokenOutlivesGrowth, "a growing table", history.GrowthInserts, history.GrowthReads, countVoidedBatches)
 }
 
+// isForgottenBatchRefusal reports whether the source has refused rows that are dropped or expire, after --from-parts. That promises nothing.
+func isForgottenBatchRefusal(history *History, insert ViewInsert) bool {
+	return insert.Code == errcode.BadArguments && strings.Contains(insert.Message, "`restore --from-parts` has lost the record") && insert.Batch%3 != 0 &&
+		slices.ContainsFunc(history.DataLossFaults, func(fault DataLossFault) bool { return fault.Kind == FromParts && fault.Start < insert.End })
+}
+
 // checkCountedBatches reports under promise each read that doubles a row, or lacks rows of more saved batches than were voided before its end.
 func checkCountedBatches(history *History, promise Promise, subject string, inserts []ViewInsert, reads []ViewRead, countVoidedBatches func(end time.Duration) int) (violations []Violation) {
 	report := func(promise Promise, format string, arguments ...any) {
@@ -35,13 +42,14 @@ func checkCountedBatches(history *History, promise Promise, subject string, inse
 	}
 	attemptsByBatch := map[uint64][]Operation{}
 	for _, insert := range inserts {
-		// Only the retry of a batch that can have been saved is refused for good.
-		isCounted := promise == ViewIsExact && insert.Code == errcode.BadArguments && slices.ContainsFunc(attemptsByBatch[insert.Batch], func(attempt Operation) bool { return attempt.Outcome != Refused })
+		// Any other final refusal is of the retry of a batch that can have been saved.
+		isForgotten := promise == ViewIsExact && isForgottenBatchRefusal(history, insert)
+		isCounted := promise == ViewIsExact && !isForgotten && insert.Code == errcode.BadArguments && slices.ContainsFunc(attemptsByBatch[insert.Batch], func(attempt Operation) bool { return attempt.Outcome != Refused })
 		if isCounted { // That refusal promises what a success does.
 			insert.Outcome = Succeeded
 		}
 		attemptsByBatch[insert.Batch] = append(attemptsByBatch[insert.Batch], insert.Operation)
-		if insert.Code != 0 && !isCounted && insert.Code != errcode.NetworkError && !insert.HasRetryableStatus {
+		if insert.Code != 0 && !isCounted && !isForgotten && insert.Code != errcode.NetworkError && !insert.HasRetryableStatus {
 			report(ErrorsAreRetryable, "batch %d of %s: %s", insert.Batch, subject, insert.Operation)
 		}
 	}
