@@ -77,7 +77,7 @@ type Inspection struct {
 func (i *Inspection) AddBatch(fileIndex int, block manifest.BlockIdentity, tableVersion uint64) {
 	if file := i.Files[fileIndex]; !block.Stream.IsZero() {
 		i.Batches.Add(block.Stream.Name, stream.BatchRecord{
-			OffsetRange: block.Stream.OffsetRange, PartitionCount: block.PartitionCount, PartitionSetHash: block.PartitionSetHash,
+			OffsetRange: block.Stream.OffsetRange, Tag: block.Stream.Tag, PartitionCount: block.PartitionCount, PartitionSetHash: block.PartitionSetHash,
 			TableVersion: tableVersion, FileIndex: fileIndex, Partition: file.Partition, LastBlock: file.Max,
 		})
 	}

@@ -55,6 +55,7 @@ func (s Shard) ListMisplaced() (misplaced []schema.StreamRange) {
 // BatchRecord is the insert record of a batch in one file.
 type BatchRecord struct {
 	schema.OffsetRange
+	Tag                              uint32 // See schema.StreamRange.
 	PartitionCount, PartitionSetHash uint32
 	TableVersion                     uint64
 	FileIndex                        int
@@ -122,15 +123,16 @@ func (b *FileBatches) PlanAdoption(state *manifest.Manifest, table *manifest.Tab
 	change = &manifest.Change{}
 	for _, name := range slices.Sorted(maps.Keys(b.byName)) {
 		batches := b.groupRecords(name)
-		ranges := make([]schema.OffsetRange, len(batches))
+		ranges, tagsByEnd := make([]schema.OffsetRange, len(batches)), map[uint64]uint32{}
 		for index, records := range batches {
-			ranges[index] = records[0].OffsetRange
+			ranges[index], tagsByEnd[records[0].To] = records[0].OffsetRange, records[0].Tag
 		}
 		for _, offsets := range schema.OffsetSet(nil).Add(ranges...).Subtract(state.Consumed[name]) {
 			if maxBytes <= 0 {
 				return change, false
 			}
-			change.Consumed, maxBytes = append(change.Consumed, schema.StreamRange{Name: name, OffsetRange: offsets}), maxBytes-maxRangeBytes
+			change.Consumed = append(change.Consumed, schema.StreamRange{Name: name, OffsetRange: offsets, Tag: tagsByEnd[offsets.To]})
+			maxBytes -= maxRangeBytes
 		}
 		for _, records := range batches {
 			partial, isPartial := findUnloggedPartialBatch(state, table, name, records)

@@ -207,3 +207,15 @@ func TestLoadOmitsStoppedProducers(t *testing.T) {
 		t.Error(difference)
 	}
 }
+
+// Without the tag, a Kafka partition could not tell whether its log was truncated, and would pause.
+func TestAdoptionKeepsTagOfLastBatch(t *testing.T) {
+	state := manifest.New()
+	var batches FileBatches
+	batches.Add("s", BatchRecord{OffsetRange: schema.OffsetRange{From: 5, To: 9}, Tag: 3, PartitionCount: 1})
+	batches.Add("s", BatchRecord{OffsetRange: schema.OffsetRange{To: 5}, Tag: 2, PartitionCount: 1})
+	change, _ := batches.PlanAdoption(state, &manifest.Table{}, 1000)
+	if applyEntry(state, &manifest.Entry{Change: change}); state.EndTags["s"] != 3 {
+		t.Errorf("tag %d, expected 3", state.EndTags["s"])
+	}
+}
