@@ -88,5 +88,6 @@ func (n *node) fetchCatalogFrom(addresses map[string]string) {
 
 // reportReplacement ends the process with the exit code that keeps its service from starting it again.
 func (n *node) reportReplacement(cause error) {
-	n.reportFailure(fmt.Errorf("%w, so this process, on %s, exits; disable its service: %w", replica.ErrSuperseded, n.DataDirectory, cause))
+	n.reportFailure(fmt.Errorf("%w, so this process, on %s, exits; disable its service, or, if you have moved the successor back to this address, "+
+		"run `lodestone replace-node --name %s` with this host and ports, and start it again: %w", replica.ErrSuperseded, n.DataDirectory, n.Name, cause))
 }

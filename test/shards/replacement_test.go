@@ -61,6 +61,7 @@ func TestReplacedNodeCannotReturn(t *testing.T) {
 
 	require.NoError(t, replaced.Resume())
 	waitForExit()
+	require.Contains(t, replaced.ReadLogTail(20), "run `lodestone replace-node --name s1r2`") // It cannot tell its return from a move of its successor.
 	f.wipeRegistry()
 	require.NoError(t, replaced.Launch())
 	waitForExit()
