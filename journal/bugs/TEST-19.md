@@ -17,3 +17,7 @@ Their statements cannot be repeated, so they now have 8 or 10 s.
 
 **Limit.** With 32 fault tests on 3 cores, in-process shards elected no leader within 60 s, and `CREATE TABLE` exceeded its 25 s, often with
 "another node is changing the catalog". By reading, each voter starts to record a new table's shards after about 1 s, and slow rounds then preempt each other. [Proposers that abort each other](../catalog-contention.md) has the trace and two fixes: the wait for a running round, and a queue.
+
+**Open.** With syncs of 50 ms, a model that wrote none of the code measured 0.33 `CREATE TABLE` a second for one client and 0.77 for 12. 48 clients completed none of 144: half got code 242, and half 341.
+By reading, each needs a second entry for its started shards (`recordStartedGroups`), which waits behind all the new statements. Batching entries was not built.
+`TestExpectedFailureConcurrentCreationsStarveEachOther` shows it on a virtual clock.

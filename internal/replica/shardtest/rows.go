@@ -47,11 +47,18 @@ func generateRows(batch int) *column.Block {
 
 // TryInsert makes one request to save batch. The batch number is its block ID.
 func (s *Shard) TryInsert(ctx context.Context, batch int) shard.Outcome {
-	block := shard.Block{BlockIdentity: manifest.BlockIdentity{PartitionCount: uint32(len(Partitions))}}
-	binary.BigEndian.PutUint64(block.ID[:], uint64(batch)+1)
+	var blockID schema.BlockID
+	binary.BigEndian.PutUint64(blockID[:], uint64(batch)+1)
+	return s.TryInsertInto(ctx, Table, blockID, Partitions, batch)
+}
+
+// TryInsertInto is TryInsert for another version of Table, another block ID or other partitions.
+func (s *Shard) TryInsertInto(ctx context.Context, table *schema.Table, blockID schema.BlockID, partitions []string, batch int) shard.Outcome {
+	block := shard.Block{BlockIdentity: manifest.BlockIdentity{PartitionCount: uint32(len(partitions))}}
+	block.ID = blockID
 	block.ContentHash = schema.ContentHash(block.ID)
 	build := func(_ context.Context, selections []shard.Selection) (parts []shard.Part, release func(), err error) {
-		for _, partition := range Partitions {
+		for _, partition := range partitions {
 			if slices.Contains(selections[0].SavedPartitions, partition) {
 				continue
 			}
@@ -59,7 +66,7 @@ func (s *Shard) TryInsert(ctx context.Context, batch int) shard.Outcome {
 				BlockID: block.ID, ContentHash: block.ContentHash, RowCount: rowsPerShare, AttemptIDSum: rand.Uint64() | 1, PartitionCount: block.PartitionCount,
 				TableVersion: selections[0].TableVersion,
 			}
-			identity := part.Identity{Table: Table, Shard: s.group.Shard, PartitionID: partition, Partition: partition, Inserts: []part.Insert{insert}}
+			identity := part.Identity{Table: table, Shard: s.group.Shard, PartitionID: partition, Partition: partition, Inserts: []part.Insert{insert}}
 			data, err := part.Build(nil, identity, generateRows(batch))
 			if err != nil {
 				return nil, nil, err
@@ -68,7 +75,7 @@ func (s *Shard) TryInsert(ctx context.Context, batch int) shard.Outcome {
 		}
 		return parts, nil, nil
 	}
-	return s.Client.Insert(ctx, shard.InsertRequest{Table: Table, Shard: s.group.Shard, Blocks: []shard.Block{block}, Build: build})[0]
+	return s.Client.Insert(ctx, shard.InsertRequest{Table: table, Shard: s.group.Shard, Blocks: []shard.Block{block}, Build: build})[0]
 }
 
 // Insert saves each of batches, and returns how many of them were duplicates.

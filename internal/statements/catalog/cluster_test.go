@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -32,6 +33,8 @@ type testCluster struct {
 	catalogs map[string]*Catalog
 	disks    map[string]*vfs.MemFS
 	isManual bool // Config.ManualRestore of the nodes that start from now on.
+	// diskErrors, if not nil, applies to the nodes that start from now on.
+	diskErrors errorfs.Injector
 
 	mutex            sync.Mutex
 	manifests        map[manifest.GroupID]*manifest.Manifest
@@ -81,8 +84,12 @@ func (c *testCluster) openCatalog(name string) (*Catalog, error) {
 		c.disks[name] = vfs.NewCrashableMem()
 	}
 	c.withLock(func() { c.startedGroups[name] = map[string]replica.StartOptions{} })
+	var disk vfs.FS = c.disks[name]
+	if c.diskErrors != nil {
+		disk = errorfs.Wrap(disk, c.diskErrors)
+	}
 	return Open(Config{
-		Topology: c.Topology, NodeName: name, FS: c.disks[name], Directory: "/", PeerClient: c.Clients[name], PeerServer: c.Servers[name],
+		Topology: c.Topology, NodeName: name, FS: disk, Directory: "/", PeerClient: c.Clients[name], PeerServer: c.Servers[name],
 		Host: &testHost{c, name}, Shards: c, Registry: c, Logger: slog.New(slog.DiscardHandler), ManualRestore: c.isManual,
 	})
 }

@@ -253,7 +253,9 @@ func (r *fragmentRun) openScan(environment *operator.Environment, snapshot *part
 			"the query was planned at version %d of table %s, and its columns, names or shards changed at version %d; retry the query",
 			planned.Version, planned.Name, fenceVersion)
 	}
-	if err := growth.CheckRead(r.fragment.Source.Table.LastDropVersion, snapshot.Table); err != nil {
+	// The check keeps shards from before and after a drop out of one result. A stale read of one replica has no second shard.
+	isStaleLocalRead := snapshot.Stale && r.fragment.Source.Scope == plan.ThisNode
+	if err := growth.CheckRead(r.fragment.Source.Table.LastDropVersion, snapshot.Table); err != nil && !isStaleLocalRead {
 		return operator.Stream{}, nil, err
 	}
 	request := scan.Request{Snapshot: snapshot, Columns: r.fragment.Source.Columns, Counters: &r.counters, Scheduler: r.executor.scheduler}

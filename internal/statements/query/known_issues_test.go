@@ -1,0 +1,124 @@
+package query
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// These tests are expected failures. Each requires the wrong result of its known issue, so that a fix also removes the issue.
+
+// HANG-300. The scheduler has no slot, so it neither limits nor counts this work.
+func TestExpectedFailureLongListIsCompiledWithoutSlot(t *testing.T) {
+	c := startIDCluster(t)
+	for _, node := range c.nodes {
+		node.executor.scheduler = scheduler.New(0)
+	}
+	c.checkQueryResult("SELECT count() FROM ids WHERE id IN ("+strings.Join(strings.Fields(strings.Repeat("1 2 3 4 5 ", 2000)), ",")+")", "5\n", false)
+}
+
+// HANG-301. The replica has been silent for longer than every timeout.
+func TestExpectedFailureOfferOfFrozenReplicaHasNoTimeout(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	c.network.RestartNode(t, "s2r1")
+	hasDeadline := make(chan bool, 1)
+	leaseMethod.Handle(c.network.Servers["s2r1"], func(ctx context.Context, _ *leaseRequest, _ *peer.Stream) error {
+		_, isSet := ctx.Deadline()
+		hasDeadline <- isSet
+		<-t.Context().Done()
+		return t.Context().Err()
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	lastTime := time.Now().Add(-24 * time.Hour)
+	a := &attempt{candidate: candidate{nodeName: "s2r1"}, ctx: ctx, startTime: lastTime, lastMessageTime: lastTime, lastProgressTime: lastTime}
+	a.target = &target{distribution: &distribution{execution: &execution{Executor: c.nodes["s1r1"].executor, leaseContext: ctx}}}
+	if !a.isStalled() {
+		t.Fatal("the attempt is not stalled before its offer")
+	}
+	finished := make(chan error, 1)
+	go func() {
+		_, err := a.acceptOffer(operator.StateSize{})
+		finished <- err
+	}()
+	select {
+	case err := <-finished:
+		t.Fatalf("the offer has ended with the error %v, expected it to wait", err)
+	case isSet := <-hasDeadline:
+		if isStalled := a.isStalled(); isSet || isStalled {
+			t.Errorf("hasDeadline = %t and isStalled = %t, expected neither", isSet, isStalled)
+		}
+	}
+	cancel()
+	if err := <-finished; err == nil {
+		t.Error("the canceled offer has succeeded")
+	}
+}
+
+// HANG-310. The coordinator has a table of keys for each shard, and those never spill.
+func TestExpectedFailureDistinctOnManyShardsExceedsMemory(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 16)
+	c.createTable("CREATE TABLE urls ENGINE = MergeTree PARTITION BY id % 1 ORDER BY (id) AS " +
+		"SELECT number AS id, leftPad(toString(number), 200, 'x') AS url FROM numbers(96000)")
+	node := c.nodes["s1r1"]
+	node.attachDisk(1 << 40)
+	_, _, err := node.runFormatted("SELECT DISTINCT url FROM urls SETTINGS max_memory_usage = 18000000, max_threads = 1", "Null")
+	checkError(t, err, errcode.MemoryLimitExceeded, "the limit is 18000000")
+}
+
+// HANG-310. The second bucket has only the replicas of shards 2 and 3 as candidates.
+func TestExpectedFailureExchangeNeedsSkippedShards(t *testing.T) {
+	t.Parallel()
+	node, _ := startSpillingCluster(t, 3)
+	c := node.cluster
+	for name, server := range c.network.Servers {
+		if !strings.HasPrefix(name, "s1") {
+			server.Close()
+		}
+	}
+	const suffix = " FROM visits" + smallMemory + ", skip_unavailable_shards = 1"
+	c.checkQueryResult("SELECT count()"+suffix, "200000\n", true)
+	_, _, err := node.runFormatted("SELECT uniqExact(id)"+suffix, "TSV")
+	checkError(t, err, errcode.AllConnectionTriesFailed, "bucket 2")
+}
+
+// startClusterWithMissedDrop returns two shards without a registry, of which the second has not logged the last drop.
+func startClusterWithMissedDrop(t *testing.T) *testCluster {
+	c := startCluster(t, 2)
+	c.createTable("CREATE TABLE ids ENGINE = MergeTree PARTITION BY id % 4 ORDER BY (id) AS SELECT number AS id FROM numbers(1000)")
+	earlier := *c.tables["ids"]
+	c.tables["ids"].LastDropVersion = 1
+	for name, node := range c.nodes {
+		node.setIntercept(func(_ context.Context, _ part.ReadOptions, snapshot *part.Snapshot) error {
+			if snapshot.Stale = true; strings.HasPrefix(name, "s2") {
+				snapshot.Table = &earlier
+			}
+			return nil
+		})
+	}
+	return c
+}
+
+// OTHER-303.
+func TestExpectedFailureMissedDropRefusesStaleRead(t *testing.T) {
+	t.Parallel()
+	_, _, err := startClusterWithMissedDrop(t).nodes["s1r1"].runFormatted("SELECT count() FROM ids WHERE id % 4 = 1", "TSV")
+	checkError(t, err, errcode.AllReplicasAreStale, "has not logged the drop")
+}
+
+func TestMissedDropAllowsStaleReadOfOneReplica(t *testing.T) {
+	t.Parallel()
+	actual, statistics, err := startClusterWithMissedDrop(t).nodes["s2r1"].runFormatted("SELECT count() FROM ids SETTINGS read_scope = 'replica'", "TSV")
+	if actual != "500\n" || !statistics.Stale || err != nil {
+		t.Errorf("result %q, Stale = %t and error %v, expected a stale 500", actual, statistics.Stale, err)
+	}
+}
