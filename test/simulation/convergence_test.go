@@ -266,8 +266,17 @@ func (w *world) attachPartitions() {
 				return "partition " + id + " is detached"
 			}
 		}
+		if w.hasUndecidedEntry() { // The nodes decide it without a command. It can be a repeated ATTACH.
+			return "a catalog entry stays undecided"
+		}
 		return g.findDivergence()
 	})
+}
+
+// hasUndecidedEntry reports whether the witness names an entry that can still be committed.
+func (w *world) hasUndecidedEntry() bool {
+	stored := w.catalog.witness.getKey(witnessKey)
+	return consensus.DecodeWitness(registry.StampedValue{Value: stored.value, Stamp: w.getStamp(stored)}, nil).NamesEntryAfter(w.catalog.committed.history)
 }
 
 // releaseTickets spares most random schedules the wait for the timeout of abandoned tickets.

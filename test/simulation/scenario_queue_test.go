@@ -29,11 +29,14 @@ func TestQueueSchedules(t *testing.T) {
 		[]string{"queued insert", "delivery", "duplicate delivery", "rejected insert", "complete read", "repeated read", "fork", "drop", "void"})
 }
 
-// With these seeds, a void of a queued part is requested while the entry that dequeues it is in flight. With the last, that entry was withdrawn.
 func TestRegressionQueueSchedules(t *testing.T) {
-	for _, seed := range []uint64{3300321344, 3300321757, 4100013300} {
+	for seed, profileName := range map[uint64]string{
+		// A void of a queued part is requested while the entry that dequeues it is in flight. With the last seed, that entry was withdrawn.
+		3300321344: "queue and lost rows", 3300321757: "queue and lost rows", 4100013300: "queue and lost rows",
+		4800000715: "queue and lost DDL", // The operator's last ATTACH has an unknown outcome.
+	} {
 		w := newQueueSchedule(seed)
-		if w.profile.name != "queue and lost rows" {
+		if w.profile.name != profileName {
 			t.Fatalf("seed %d selects the profile %q, expected that of its violation", seed, w.profile.name)
 		}
 		if failure := w.run(); failure != "" {
