@@ -15,3 +15,17 @@ That is ordinary: a consumer begins at the oldest or newest offset that its sour
 The second is the only one with a safe default. It needs a release that may break such producers.
 
 **Test.** `TestExpectedFailureFailedFirstBatchLeavesNoGap`.
+
+## Second reading
+
+By a model that wrote none of this. **Verdict: it stays open. No fix is both a default and compatible, but "cannot be fixed" is too strong.**
+
+- The argument holds for the present requests: the two producers send equal bytes and need opposite answers. So the producer has to declare its start, and the question is only what happens if it does not.
+- An optional declaration exists already for a start above 0: `SKIP STREAM ... TO OFFSET n` before the first batch. Then `[110, 120)` after a skip to 100 gives `next_offset` 100 and `gap_end` 110
+  (`TestBatches/declared_start`). The manual now says so. It needs an admin, and a skip to 0 declares nothing: `[10, 20)` then gave `next_offset` 20.
+- The third row understates a declaration. Waiting for the first batch does not help if `--assume-lost` gives that batch up while a later one is in flight, and a producer that began at the newest
+  offset of its source has no start to compare after a crash.
+- The second option needs no stored field: each batch names the start, 0 by default, and the leader refuses one above it while the stream has no offsets. Code 235 with that start
+  would also end the endless repeat after a forced restore. But every answer to a producer that names no start breaks rule 3 of the manual. A retryable code stalls one that begins above 0,
+  a final code stops one whose second batch overtakes its first, and 235 makes it load records that it had passed on purpose.
+- That is no small change either: it concerns Kafka views, moves, and leaders of v0.4, which would ignore the field. It was not built.

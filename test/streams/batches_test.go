@@ -24,7 +24,7 @@ func TestBatches(t *testing.T) {
 	for name, run := range map[string]func(*fixture){
 		"overlap": testOverlap, "gaps": testGaps, "no rows": testBatchWithoutRows, "invalid": testInvalidBatches, "native": testNativeClient,
 		"spread": testPartitionsSpread, "move": testMove, "two producers": testTwoProducersDuringMoves, "abandoned move": testAbandonedMove,
-		"drop": testDropAndBackup, "ttl": testTTL, "view": testMaterializedView,
+		"drop": testDropAndBackup, "ttl": testTTL, "view": testMaterializedView, "declared start": testSkipDeclaresStart,
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(&fixture{Cluster: shared.Cluster, t: t, node: shared.Nodes[rand.N(len(shared.Nodes))]})
@@ -289,6 +289,12 @@ func testTTL(f *fixture) {
 	f.node.MustExecuteWithRetries(f.t, batch)
 	f.node.WaitForResult(f.t, "SELECT count() FROM expiring", "0")
 	f.requireError(batch, errcode.DuplicateDataPart, "next_offset=10")
+}
+
+func testSkipDeclaresStart(f *fixture) {
+	f.query("ALTER TABLE events SKIP STREAM 'declared' TO OFFSET 100")
+	f.save("declared", 110, 120)
+	f.requireResult(selectStream("next_offset, gap_end", "declared"), "100\t110")
 }
 
 // The batch [0, 10) never reaches the cluster. It would be correct that next_offset is 0, but the stream equals one that begins at 10.
