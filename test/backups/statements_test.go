@@ -36,6 +36,7 @@ func TestStatementsOnThreeShards(t *testing.T) {
 	f.runSubtest("names", testNamesLikeTemporaryOnes)
 	f.runSubtest("columns", testChangedColumnsAndPartitions)
 	f.runSubtest("partitions", testPartitions)
+	f.runSubtest("copies", testCopiesDoNotReturnDeletedRows)
 	f.runSubtest("damage", testDamagedObjects)
 	f.runSubtest("refusals", testRefusals)
 	f.runSubtest("drops", testDropSizeLimit)

@@ -1,6 +1,10 @@
 package operations
 
 import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
@@ -53,4 +57,25 @@ func TestDropGuardCountsEveryRow(t *testing.T) {
 	clustertest.StartNodes(t, replicas[1])
 	requireSizeRefusal("DROP TABLE attached" + tableLimit)
 	node.WaitForResult(t, "SELECT count() FROM attached", "10000")
+}
+
+func TestDropGuardOnNodeWithOlderCatalog(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Shards: 2, NodeCores: 2})
+	node, lagging := cluster.Nodes[0], cluster.Nodes[5]
+	// The statement waits in the socket of the paused node, and races with the update of its catalog.
+	for _, name := range []string{"first", "second"} {
+		require.NoError(t, lagging.Pause())
+		node.MustExecuteWithRetries(t, client.Request{Query: "CREATE TABLE " + name + " (value UInt64) ORDER BY tuple()"})
+		node.MustExecuteWithRetries(t, client.Request{Query: "INSERT INTO " + name + " SETTINGS insert_shard_id = 1, insert_deduplication_token = 'row' VALUES (1)"})
+		statement := "DROP TABLE " + name + " SETTINGS max_table_size_to_drop = 1"
+		connection, err := net.Dial("tcp", lagging.HTTPAddress)
+		require.NoError(t, err)
+		_, err = fmt.Fprintf(connection, "POST / HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s", len(statement), statement)
+		require.NoError(t, errors.Join(err, lagging.Resume()))
+		response, err := io.ReadAll(connection)
+		require.NoError(t, errors.Join(err, connection.Close()))
+		require.Contains(t, string(response), "DB::Exception")
+		node.WaitForResult(t, "SELECT count() FROM "+name, "1")
+	}
 }

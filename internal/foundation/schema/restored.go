@@ -8,7 +8,9 @@ type Restored struct {
 	LineageUUID string `json:"lineage_uuid"`
 	// Version is that of the backup. The restored inserts keep their versions, and the table begins above it.
 	Version uint64 `json:"version"`
-	// Deletes has the DELETE statements that have followed the backup. It and DeleteState need cluster format version 5.
+	// SourceUUID is that of the backed-up table. It and the following fields need cluster format version 5.
+	SourceUUID string `json:"source_uuid,omitempty"`
+	// Deletes has the DELETE statements that have followed the backup.
 	Deletes     []RestoredDeletes   `json:"deletes,omitempty"`
 	DeleteState RestoredDeleteState `json:"delete_state,omitempty"`
 }
@@ -48,8 +50,12 @@ func (t *Table) EnforcesRestoredDeletes() bool {
 	return t != nil && len(t.ListOpenDeletes()) > 0 && t.Restored.DeleteState == DeletesEnforced
 }
 
-// HasApplied reports whether the restore has applied the delete at version of the table with tableUUID.
+// HasApplied reports whether the backup or the restore has applied the delete at version of the table with tableUUID.
+// Version orders only the deletes of the backed-up table, because each restored table counts on from its own backup.
 func (r *Restored) HasApplied(tableUUID string, version uint64) bool {
+	if version <= r.Version && (r.SourceUUID == tableUUID || r.SourceUUID == "") {
+		return true
+	}
 	return slices.ContainsFunc(r.Deletes, func(d RestoredDeletes) bool { return d.TableUUID == tableUUID && slices.Contains(d.Versions, version) })
 }
 

@@ -46,12 +46,13 @@ type plannedDrop struct {
 	measureRequest
 }
 
-// listDrops returns nothing for a name or a partition that the statement itself will refuse.
-func (x *execution) listDrops(statement sql.Statement) (drops []plannedDrop) {
+// listDrops returns no element for a name or a partition that this node's catalog lacks. isDrop does not depend on the catalog.
+func (x *execution) listDrops(statement sql.Statement) (drops []plannedDrop, isDrop bool) {
 	state := x.config.Catalog.GetState()
 	_, isAlter := statement.(*sql.AlterTable)
 	_, isTruncate := statement.(*sql.Truncate)
 	addTable := func(name sql.TableName, partitions ...sql.Partition) {
+		isDrop = true
 		table := state.FindTable(x.qualify(name))
 		if table != nil && table.Definition.View != nil && table.Definition.View.OwnsTarget {
 			table = state.FindTableByUUID(table.Definition.View.TargetUUID)
@@ -68,6 +69,7 @@ func (x *execution) listDrops(statement sql.Statement) (drops []plannedDrop) {
 			addTable(name, sql.Partition{})
 		}
 	case *sql.DropDatabase:
+		isDrop = true
 		for _, table := range state.ListStoredTables() {
 			if table.Database == node.Name {
 				addTable(ddl.GetName(table), sql.Partition{})
@@ -86,7 +88,7 @@ func (x *execution) listDrops(statement sql.Statement) (drops []plannedDrop) {
 			}
 		}
 	}
-	return drops
+	return drops, isDrop
 }
 
 // checkDropSize refuses a statement that removes more bytes of one shard than its settings allow, as each server of ClickHouse does.
@@ -95,10 +97,14 @@ func (x *execution) checkDropSize(ctx context.Context, statement sql.Statement) 
 	if _, isAlter := statement.(*sql.AlterTable); isAlter {
 		settingName, limitBytes = "max_partition_size_to_drop", x.settings.MaxPartitionSizeToDrop
 	}
-	drops := x.listDrops(statement)
-	if limitBytes == 0 || drops == nil {
+	if _, isDrop := x.listDrops(statement); limitBytes == 0 || !isDrop {
 		return nil
 	}
+	// The statement runs on the present catalog, in which a name can be that of another table than on this node.
+	if err := x.confirmCatalog(ctx); err != nil {
+		return err
+	}
+	drops, _ := x.listDrops(statement)
 	return runForEach(drops, func(drop plannedDrop) string {
 		return "table " + x.config.Catalog.GetState().GetDisplayName(drop.table).String()
 	}, func(drop plannedDrop) error {

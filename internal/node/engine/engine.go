@@ -8,6 +8,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"strings"
 	"sync"
@@ -244,6 +245,16 @@ func (x *execution) execute(ctx context.Context, statement sql.Statement) error 
 
 func (x *execution) getDDLTimeout() time.Duration {
 	return cmp.Or(x.settings.DistributedDDLTaskTimeout, settings.Default().DistributedDDLTaskTimeout)
+}
+
+// confirmCatalog precedes the check of a statement that has had no effect yet.
+func (x *execution) confirmCatalog(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, x.getDDLTimeout())
+	defer cancel()
+	if err := x.config.Catalog.Confirm(ctx); err != nil {
+		return fmt.Errorf("the statement was not executed: %w", err)
+	}
+	return nil
 }
 
 func (x *execution) changeCatalog(ctx context.Context, statement sql.Statement) error {

@@ -117,9 +117,16 @@ func (x *execution) insertSelect(ctx context.Context, statement *sql.Insert) err
 	source := *statement.Select
 	source.Settings = append(slices.Clip(source.Settings),
 		sql.Setting{Name: "select_sequential_consistency", Value: "1"}, sql.Setting{Name: "skip_unavailable_shards", Value: "0"})
-	writer := &insertWriter{insert: insert, checkSources: func() error { return x.checkCopy(statement) }}
+	var copies []*schema.Table
+	writer := &insertWriter{insert: insert, checkSources: func() (err error) {
+		copies, err = x.checkCopy(statement)
+		return err
+	}}
 	if err := x.runQuery(ctx, &source, writer); err != nil {
 		insert.ReportSourceFailure(ctx, err)
+		return err
+	}
+	if err := x.checkLaterDeletes(ctx, statement, copies); err != nil {
 		return err
 	}
 	saved, err := insert.Commit(ctx)

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
@@ -14,15 +15,16 @@ import (
 
 // checkCopy takes an INSERT ... SELECT whose query is planned. If that returns the table's own rows to it, from a restored copy or from
 // its rejected inserts, it must not change, double or revive them, unless a setting asks for that.
-func (x *execution) checkCopy(statement *sql.Insert) error {
+// It returns the restored copies, for checkLaterDeletes.
+func (x *execution) checkCopy(statement *sql.Insert) (copies []*schema.Table, _ error) {
 	state, readSettings := x.config.Catalog.GetState(), x.settings
 	target, err := state.Resolve(x.qualify(statement.Table))
 	if err != nil {
-		return nil //nolint:nilerr // The table stores no rows, or the commit reports that it is gone.
+		return nil, nil //nolint:nilerr // The table stores no rows, or the commit reports that it is gone.
 	}
 	for _, setting := range statement.Select.Settings {
 		if err := readSettings.Set(setting.Name, setting.Value); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	for _, name := range x.progress.GetStatistics().TableNames {
@@ -32,14 +34,35 @@ func (x *execution) checkCopy(statement *sql.Insert) error {
 			continue
 		case source.UUID == target.UUID && readSettings.ReadRejectedInserts:
 			err = cmp.Or(x.checkCopiedColumns(source, target), x.checkCopiedViewRows(source, target))
-		case source.UUID != target.UUID && source.Restored != nil && source.GetLineageUUID() == target.GetLineageUUID():
+		case isRestoredCopy(source, target):
+			copies = append(copies, source)
 			err = cmp.Or(x.checkCopiedColumns(source, target), x.checkCopiedViewRows(source, target), x.checkCopiedDeletes(source, state.FindTableByUUID(target.UUID)))
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return copies, nil
+}
+
+func isRestoredCopy(source, target *schema.Table) bool {
+	return source.UUID != target.UUID && source.Restored != nil && source.GetLineageUUID() == target.GetLineageUUID()
+}
+
+// checkLaterDeletes precedes the commit of an insert that has read copies. A DELETE spares an insert that is still reading its rows.
+func (x *execution) checkLaterDeletes(ctx context.Context, statement *sql.Insert, copies []*schema.Table) error {
+	if copies == nil {
+		return nil
+	}
+	if err := x.confirmCatalog(ctx); err != nil {
+		return err
+	}
+	state := x.config.Catalog.GetState()
+	target, err := state.Resolve(x.qualify(statement.Table))
+	for index := 0; index < len(copies) && err == nil; index++ {
+		err = x.checkCopiedDeletes(copies[index], state.FindTableByUUID(target.UUID))
+	}
+	return err
 }
 
 func (x *execution) checkCopiedColumns(source, target *schema.Table) error {
@@ -70,11 +93,11 @@ func (x *execution) checkCopiedViewRows(source, target *schema.Table) error {
 
 func (x *execution) checkCopiedDeletes(source *schema.Table, target *ddl.Table) error {
 	// Before version 5, a table does not record which deletes its restore has applied.
-	if x.settings.AllowDeletedRows || x.config.Host.GetFormatVersion() < clusterformat.Version5 {
+	if !isRestoredCopy(source, target.Definition) || x.settings.AllowDeletedRows || x.config.Host.GetFormatVersion() < clusterformat.Version5 {
 		return nil
 	}
 	for _, d := range target.Deletes {
-		if d.Expiry == nil && d.Version > source.Restored.Version && !source.Restored.HasApplied(target.Definition.UUID, d.Version) {
+		if d.Expiry == nil && !source.Restored.HasApplied(target.Definition.UUID, d.Version) {
 			return errcode.New(errcode.BadArguments, "the restored table %s can have rows that the DELETE with mutation_id %010d has removed from %s; "+
 				"restore it again, or set allow_deleted_rows = 1 to return such rows", ddl.GetName(source), d.Version, ddl.GetName(target.Definition))
 		}

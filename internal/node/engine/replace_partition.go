@@ -55,8 +55,12 @@ func (x *execution) replacePartition(ctx context.Context, statement *sql.AlterTa
 		return explainUnfinishedCopy(err)
 	}
 	end := &ddl.EndReplacement{TableUUID: tables[index].UUID, ID: begin.ID}
+	pending := *tables[index].Replacements.FindPending(begin.ID)
+	if source := state.FindTableByUUID(pending.SourceUUID); err == nil && source != nil { // A later DELETE interrupts the replacement.
+		err = x.checkCopiedDeletes(source.Definition, state.FindTableByUUID(end.TableUUID))
+	}
 	if err == nil {
-		err = x.copyShards(copyContext, tables[index], *tables[index].Replacements.FindPending(begin.ID))
+		err = x.copyShards(copyContext, tables[index], pending)
 	}
 	if err != nil {
 		err = explainUnfinishedCopy(err)

@@ -239,6 +239,11 @@ func (c *creation) registerTable(ctx context.Context, table *ddl.Table) (endID s
 	if statement.DestinationID, err = c.ensureDestinationID(ctx, store, ids); err != nil {
 		return "", err
 	}
+	if slices.Contains(ids, statement.DestinationID) {
+		if err := renewDestinationID(ctx, store, statement.DestinationID); err != nil { // Only its owner can set the time of a file.
+			c.Logger.Warn("a BACKUP has not renewed the time of the identity of its destination", "destination", store.Name, "error", err)
+		}
+	}
 	c.markerKey = getMarkerKey(definition, c.root.ID)
 	if err = writeObject(ctx, store, c.markerKey, c.location.path); err == nil && c.root.ClusterFormatVersion != 0 {
 		endID, err = updateEnd(ctx, store, definition, nil)

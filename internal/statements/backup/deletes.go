@@ -30,7 +30,7 @@ type deleteRecord struct {
 	Condition   []byte          `json:"condition"`         // As package deletes encodes it.
 }
 
-// deletesEnd is the only object that is replaced. It names the last records, whose loss no later record would show.
+// deletesEnd is the only object whose content changes. It names the last records, whose loss no later record would show.
 type deletesEnd struct {
 	// ID is random. It changes only if the object was lost, so a backup with another ID cannot rely on it.
 	ID string `json:"id"`

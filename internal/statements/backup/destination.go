@@ -6,7 +6,9 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -93,6 +95,15 @@ func (s *Service) ensureDestinationID(ctx context.Context, store *objectstore.St
 	}
 	id := rand.Text()
 	return id, writeObject(ctx, store, identityPrefix+id, store.Name)
+}
+
+// renewDestinationID gives the identity of a proven store the present time, so that a removal of old objects by age spares it.
+// It creates no file in a directory, whose volume can have been unmounted since the proof.
+func renewDestinationID(ctx context.Context, store *objectstore.Store, id string) error {
+	if store.Directory != "" {
+		return os.Chtimes(filepath.Join(store.Directory, identityPrefix, id), time.Time{}, time.Now())
+	}
+	return storeObject(ctx, store, identityPrefix+id, store.Name, false)
 }
 
 // destinationProbe is what a destination has of one lineage.

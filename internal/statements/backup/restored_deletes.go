@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	rules "lodestone.example/lodestone.git/internal/protocol/backup"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/sql/layout"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/storage/objectstore"
@@ -21,6 +22,11 @@ import (
 
 // conditionLoadTimeout bounds the wait of an insert for a destination.
 const conditionLoadTimeout = 15 * time.Second
+
+var conditionLoadWork = replica.Work{
+	Effect: "inserts are refused, because the deletes that have followed its backup cannot be read",
+	Action: "Make the backup destination available. If the records are gone for good, run ALTER TABLE with FORGET RESTORED DELETES.",
+}
 
 // RecordedDelete is an element of schema.RestoredDeletes, as its destination has it.
 type RecordedDelete struct {
@@ -107,11 +113,12 @@ func (s *Service) loadConditions(ctx context.Context, table *schema.Table) ([]co
 		return cache.compiled, nil
 	}
 	var compiled []compiledDelete
-	if err := s.visitOpenKeys(ctx, table, func(store *objectstore.Store, key string) error {
+	err := s.visitOpenKeys(ctx, table, func(store *objectstore.Store, key string) error {
 		d, err := s.compileDelete(ctx, store, table, key)
 		compiled = append(compiled, d)
 		return err
-	}); err != nil {
+	})
+	if s.Host.ReportWork(table.UUID, conditionLoadWork, err); err != nil {
 		return nil, err
 	}
 	cache.compiled, cache.fenceVersion = compiled, table.FenceVersion
@@ -120,9 +127,12 @@ func (s *Service) loadConditions(ctx context.Context, table *schema.Table) ([]co
 
 // releaseConditions frees the conditions that no insert needs, which also have the values that were erased.
 func (s *Service) releaseConditions() {
-	for tableUUID := range s.conditions.Range {
-		if table := s.Catalog.GetState().FindTableByUUID(tableUUID.(string)); table == nil || !table.Definition.EnforcesRestoredDeletes() {
+	for tableUUID, stored := range s.conditions.Range {
+		table, cache := s.Catalog.GetState().FindTableByUUID(tableUUID.(string)), stored.(*restoredConditions)
+		if (table == nil || !table.Definition.EnforcesRestoredDeletes()) && cache.mutex.TryLock() { // A running load can still report a failure.
 			s.conditions.Delete(tableUUID)
+			s.Host.ReportWork(tableUUID.(string), conditionLoadWork, nil)
+			cache.mutex.Unlock()
 		}
 	}
 }

@@ -169,7 +169,7 @@ func (p *planner) putRestoredObject(object RestoredObject) (table *Table, _ erro
 		// The retry of an insert without a token can have had other columns, and so another shard.
 		table.Definition.FenceVersion = table.Definition.Version
 		if p.FormatVersion.Get() >= clusterformat.Version5 {
-			table.Definition.Restored = &schema.Restored{LineageUUID: staged.Restored.LineageUUID, Version: staged.Restored.Version, Deletes: object.Deletes}
+			table.Definition.Restored = &schema.Restored{LineageUUID: staged.Restored.LineageUUID, Version: staged.Restored.Version, SourceUUID: source.Definition.UUID, Deletes: object.Deletes}
 		}
 		table.IsTTLSuspended, table.KafkaTopics = source.IsTTLSuspended, source.KafkaTopics
 		for _, name := range source.BackupDestinations { // A BACKUP of the lineage can have given the staging table others.

@@ -1,0 +1,17 @@
+# WRONG-511: Copies from a restored table returned deleted rows
+
+**Found by** a model that wrote none of the code, on real processes.
+
+**How it showed.** A table had a `DELETE` that its restored copy lacked, and the rows returned without `allow_deleted_rows`.
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| `REPLACE PARTITION ... FROM` the copy | Only `INSERT ... SELECT` had the check. | The same check, after the entry that begins the replacement. A later `DELETE` interrupts it. |
+| The `DELETE` ran while the insert read 20 million rows. | The check preceded the read. | It is repeated before the commit, on a confirmed catalog. |
+| The table was itself restored, from an older backup. | The check compared the versions of two tables. | A restored table stores the UUID of the backed-up one, whose versions alone count. |
+
+**What remains.** A `DELETE` between the second check and the reservation of the insert, which can wait for its admission, spares the rows.
+
+**Cost.** One confirmation of the catalog for each such copy.
+
+**Test.** `TestStatementsOnThreeShards/copies`.
