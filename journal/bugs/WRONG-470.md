@@ -10,7 +10,7 @@
 
 **Option not taken.** Sorting whenever a state is encoded would slow every archive and projection, and change the bytes that the golden file fixes.
 
-**Cost.** One sort of each set in such a statement; not measured. A retry across the upgrade no longer matches, which the changelog says.
+**Cost.** One sort of each set in such a statement; not measured. A retry across the [finalization](WRONG-520.md) no longer matches, which the changelog says.
 States that depend on the order of their rows, such as sums of floats and `quantileTDigest`, still differ between attempts.
 
 **Tests.** `TestRetryOfSelectedStatesIsDuplicate` and `TestSortedStatesDoNotDependOnOrderOfRows`.

@@ -26,4 +26,15 @@ func TestRetryOfSelectedStatesIsDuplicate(t *testing.T) {
 	if _, err := node.ExecuteWithRetries(t, buildInsert("100 - number")); !errcode.Is(err, errcode.IncorrectData) {
 		t.Errorf("the states of other rows: error %v, expected code %d", err, errcode.IncorrectData)
 	}
+
+	// Through a Null table, such a retry writes a dropped partition again.
+	node.Query(t, "CREATE TABLE partitioned (day UInt8, users AggregateFunction(uniqExact, UInt64)) PARTITION BY day ORDER BY day")
+	node.Query(t, "CREATE TABLE input AS partitioned ENGINE = Null")
+	node.Query(t, "CREATE MATERIALIZED VIEW input_view TO partitioned AS SELECT * FROM input")
+	for _, value := range []string{"number", "19 - number"} {
+		node.Query(t, "ALTER TABLE partitioned DROP PARTITION 1")
+		node.MustExecuteWithRetries(t, client.Request{Token: "backfill", Query: fmt.Sprintf(
+			"INSERT INTO input SELECT user %% 2, uniqExactState(user) FROM (SELECT toUInt64(%s) AS user FROM numbers(20)) GROUP BY 1", value)})
+	}
+	node.WaitForResult(t, "SELECT count(), uniqExactMerge(users) FROM partitioned", "2\t20")
 }

@@ -151,6 +151,26 @@ func TestTruncationAfterSkipPauses(t *testing.T) {
 	events.waitForAllIDs()
 }
 
+func TestStoppedViewRecordsEpochOfStartOffset(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	events := f.createTopic("events", 1, nil)
+	events.sendNumbered(0, 5, kafkaload.Plain)
+	events.commitGroupOffset(5)
+	events.electLeader()
+	f.run(events.buildCreateQueue("id UInt64"), "SYSTEM STOP KAFKA CONSUMERS events_queue")
+	events.consumeIDs()
+	f.waitForCatalogEntry("1 leader epochs")
+	f.waitFor("SELECT state FROM "+consumers, "stopped")
+
+	// Epoch 1 has no record, so the leader after a clean election has never had it.
+	defer events.answerEpochEnd(0, 5)()
+	events.electLeader()
+	f.run("SYSTEM START KAFKA CONSUMERS events_queue")
+	events.sendNumbered(0, 2, kafkaload.Plain)
+	f.waitFor("SELECT count(), min(id) FROM events", "2 6")
+}
+
 func TestExceededQuotaIsNoFailure(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{})

@@ -160,4 +160,21 @@ func testStreamsOfNullTables(f nullFixture) {
 		}
 	}
 	f.requireResult("SELECT table, count() FROM system.streams WHERE database = '$' AND table NOT LIKE '%\\_%' GROUP BY table ORDER BY table", "clicks 1, events 2, shows 1")
+
+	// A view with the columns of its target takes inserts, which are those of the target.
+	f.runStatements("CREATE TABLE $.bids AS $.events ENGINE = Null", "CREATE MATERIALIZED VIEW $.bids_view TO $.events AS SELECT * FROM $.bids",
+		sendBatch("bids", 0, 20), sendBatch("bids_view", 10, 12))
+	f.requireResult("SELECT table, next_offset FROM system.streams WHERE database = '$' AND name = 'partition-0' AND table LIKE 'bids%' ORDER BY table", "bids 20, bids_view 12")
+}
+
+// WRONG-524: each view counts the token once, so the row is stored by both.
+func TestExpectedFailureRetryDoublesRowThatMovesToOtherView(t *testing.T) {
+	t.Parallel()
+	f := nullFixture{t, clustertest.Start(t, localcluster.Options{}).Nodes[0], "default"}
+	f.runStatements("CREATE TABLE $.input (id UInt8) ENGINE = Null", "CREATE TABLE $.events (id UInt8) ORDER BY id",
+		"CREATE MATERIALIZED VIEW $.low TO $.events AS SELECT id FROM $.input WHERE id < 5", "CREATE MATERIALIZED VIEW $.high TO $.events AS SELECT id FROM $.input WHERE id >= 5")
+	f.requireInsert("$.input", "CSV", "batch", "7\n")
+	f.runStatements("ALTER TABLE $.high MODIFY QUERY SELECT id FROM $.input WHERE id >= 10", "ALTER TABLE $.low MODIFY QUERY SELECT id FROM $.input WHERE id < 10")
+	f.requireInsert("$.input", "CSV", "batch", "7\n")
+	f.requireResult("SELECT id FROM $.events", "7, 7")
 }

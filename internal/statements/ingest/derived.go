@@ -27,7 +27,7 @@ func (i *Insert) beginDerived() {
 	source := i.options.Source
 	source.derived = append(source.derived, i)
 	if i.input.Kind != identity.Random {
-		i.derivedAssignment = insertid.NewDerivedAssignment(&i.input, source.options.IsUnordered)
+		i.derivedAssignment = insertid.NewDerivedAssignment(&i.input, &source.input)
 	}
 }
 

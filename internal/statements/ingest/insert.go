@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"lodestone.example/lodestone.git/internal/format"
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -131,7 +132,9 @@ func (s *Service) Begin(ctx context.Context, table *schema.Table, options Option
 	insert.layout = tableLayout
 	insert.input = insertid.Input{
 		Table: table, Kind: selectKind(table, options), Columns: options.Columns, Token: options.Token, FallbackToken: options.FallbackToken,
-		AllowsMaterialized: options.AllowsMaterialized, IsUnordered: options.IsUnordered, HasUnorderedStates: options.HasUnorderedStates,
+		AllowsMaterialized: options.AllowsMaterialized, IsUnordered: options.IsUnordered,
+		// Cluster format version 4 hashes the bytes of a state, as does the hash of a derived insert, which matches its records.
+		HasUnorderedStates: options.HasUnorderedStates && options.Source == nil && s.config.FormatVersion.Get() >= clusterformat.Version5,
 	}
 	if err := insert.resolveColumns(); err != nil {
 		return nil, err

@@ -96,6 +96,7 @@ func (r *partitionReader) waitForQuota(ctx context.Context, err error) bool {
 
 func (r *partitionReader) readGap(ctx context.Context) error {
 	if r.input.Table.IsStopped {
+		_ = r.checkPosition(ctx) // It records the anchor before an election. The reader after the start reports any error.
 		_, _, err := r.readLogBounds(ctx)
 		if err == nil {
 			r.progress.recordOutcome(r.partition.partitionKey, nil)

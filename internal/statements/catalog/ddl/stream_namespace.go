@@ -38,15 +38,13 @@ func (n StreamNamespace) GetSentName(storedName string) (string, bool) {
 func (s *State) ListStreamNamespaces(table *Table) (namespaces []StreamNamespace) {
 	definition := table.Definition
 	var views []*schema.Table
-	switch {
+	switch stored, err := s.Resolve(GetName(definition)); {
+	case err == nil: // An insert under this name, also that of a view, has no scope.
+		return []StreamNamespace{{Table: stored}}
 	case definition.Engine == schema.NullEngine:
 		views = s.ListViewsFrom(definition.UUID)
 	case definition.View != nil:
 		views = []*schema.Table{definition}
-	default:
-		if stored, err := s.Resolve(GetName(definition)); err == nil {
-			return []StreamNamespace{{Table: stored}}
-		}
 	}
 	for _, view := range views {
 		namespace := StreamNamespace{Table: s.FindTableByUUID(view.View.TargetUUID).Definition}

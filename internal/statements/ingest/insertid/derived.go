@@ -32,9 +32,12 @@ type DerivedAssignment struct {
 	assignment Assignment
 }
 
-// NewDerivedAssignment takes the input of the view's insert. Its rows have a fixed order unless isSourceUnordered.
-func NewDerivedAssignment(input *Input, isSourceUnordered bool) *DerivedAssignment {
-	return &DerivedAssignment{input: Input{Table: input.Table, IsUnordered: isSourceUnordered}, assignment: Assignment{readsVolatileDefault: true}}
+// NewDerivedAssignment takes the input of the view's insert. Its rows and states have a fixed order if those of source have.
+func NewDerivedAssignment(input, source *Input) *DerivedAssignment {
+	return &DerivedAssignment{
+		input:      Input{Table: input.Table, IsUnordered: source.IsUnordered, HasUnorderedStates: source.HasUnorderedStates},
+		assignment: Assignment{readsVolatileDefault: true},
+	}
 }
 
 // AddRows is Assignment.AddRows.
