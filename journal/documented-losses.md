@@ -1,0 +1,59 @@
+# The losses and wrong answers that v0.4 documented as limits
+
+A model that wrote none of the code read the manual, the journal and the tests of v0.4, and listed each case that loses rows, gives a wrong answer, ends a process or discloses data.
+A documented limit is no fix, so this table has the present outcome of each. It summarizes the linked files, and nothing was rerun for it. An ID without a link has no file of its own.
+
+*Indistinguishable* means that the cited file argues that the case equals a harmless one, so that no rule of the server can separate them. *Not yet attempted* means that the journal records no attempt since v0.4.
+
+| ID | Case | Outcome | Test |
+| --- | --- | --- | --- |
+| [LOSS-200](bugs/LOSS-200.md) | After two forced catalogs and a void, a merged file lacks an insert, whose replay or retry succeeds without its rows. | **Fixed.** Voids of earlier releases are not repaired. | The scenarios `abandoned-merge-lacks-insert` and `extracted-file-lacks-insert` |
+| [LOSS-201](bugs/LOSS-201.md) | While a shard is down or slow, an insert that reuses a token for other values is acknowledged, and stays outside the table. | **Fixed** by default. It remains in a table that [asks for the queue](queue-opt-in.md), if no replica with the token answers. | `TestOnlyRequestedQueueTakesInserts` |
+| [LOSS-20](bugs/LOSS-20.md) | An old disk and an old image of etcd's memory fork a shard while its only current replica is down. | **Partly.** It remains if the third replica was cut off throughout, or the image is under 10 s old. | `TestOldDiskWaitsAfterRevertOfEtcdMemory`, `TestExpectedFailureIsolatedReplicaAcceptsRevertOfEtcdMemory` |
+| [LOSS-18](bugs/LOSS-18.md) | After a wipe, two replicas start on old copies of their disks while the third is behind. Later inserts are lost. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** from a restart after a wipe. A witness in another shard was not built. | `TestEmptyOrOldDiskDoesNotOutvoteHolder` for the case with an empty disk |
+| [LOSS-202](bugs/LOSS-202.md) | The older of two processes of a node prevails once etcd has forgotten it, and acts like an old disk. | **Partly.** It remains for a replacement on a copy of the disk, if one peer was cut off throughout. | `TestFrozenProcessExitsAfterWipeAndRestartOfShard`, `TestExpectedFailurePeerThatMissedReplacementCountsFrozenProcess` |
+| [LOSS-15](bugs/LOSS-15.md), [LOSS-36](bugs/LOSS-36.md) | After a reset, clickhouse-connect sends only the rest of a file, which is stored. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** on a used connection, or if the rest starts with the column names. The other cases are refused. | `TestResetUploadOfClickHouseConnectSavesAllRows`, `TestRowOfPossibleRemainderIsNoHeader` for the refusals |
+| [LOSS-68](bugs/LOSS-68.md) | clickhouse-go loses flushed rows under `WithCloseOnFlush()`, or at a second `Send`. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** for that option. Only the node that saw the first `Send` refuses the second; a refusal by the shard is not yet attempted. | `TestRepeatedSendWithoutFlushedRowsIsRefused` for that refusal |
+| [LOSS-203](bugs/LOSS-203.md) | A `DELETE` in a test cluster applies to later restores of the original's backups. | **Fixed** | `TestDeleteRecordsOfThreeClusters/histories` |
+| [LOSS-204](bugs/LOSS-204.md) | The first batch of a stream fails and a later one is saved. No gap shows, so the producer skips it. | **Not yet attempted.** Four options were examined. The only safe default breaks existing producers. | `TestExpectedFailureFailedFirstBatchLeavesNoGap` |
+| [LOSS-205](bugs/LOSS-205.md) | An incremental backup succeeds on a damaged base, and cannot be restored. | **Fixed** | `TestStatementsOnThreeShards/incremental` |
+| [LOSS-206](bugs/LOSS-206.md) | A truncation of Kafka's log goes unnoticed after `SKIP STREAM` or a forced restore. | **Fixed** | `TestTruncationAfterSkipPauses` |
+| [LOSS-207](bugs/LOSS-207.md) | Two journals are lost while a checkpoint is partial. The shard needs a flag that can fork it. | **Fixed** | The scenario `restore-without-replica-and-lost-holders` |
+| [LOSS-208](bugs/LOSS-208.md) | A retry without a token, or of a stream's batch, is told that it is saved, although a forced restore has lost some of its rows. | **Partly.** A batch with other boundaries still gets code 235. | `TestRetryWithoutTokenIsToldOfLostPartition`, `TestHeldBatchReturnsOffsetsWithoutRows` |
+| LOSS-209 | The size guard of drops takes a shard that is silent for 2 s as empty. | **Fixed** with [LOSS-310](bugs/LOSS-310.md) | `TestDropGuardCountsEveryRow` |
+| LOSS-210 | Distinct equal inserts without tokens count once in a `Replicated` table: 500, -500 and 500 sum to 0. | **Not yet attempted.** Such an insert has the values of a retry. [Tables without `ENGINE`](content-identity-package.md) no longer deduplicate. | None |
+| [LOSS-13](bugs/LOSS-13-backup.md) | `ATTACH BACKUP` takes a new insert without a token for an equal dropped one of uncertain age, and skips rows. | **Not yet attempted.** [The limit](window-edge.md) | None |
+| [LOSS-211](bugs/LOSS-211.md) | A first row of strings such as `type,x` is taken for a header, and a line of only separators is skipped. | **Partly.** That row is refused. The line is still skipped, because it equals the empty row of a spreadsheet. | `TestLineWithColumnNameIsNotAlwaysHeader` |
+| [LOSS-212](bugs/LOSS-212.md) | After a void, a staged last copy is deleted because its first block ID was never logged. | **Partly.** A replay that is staged after the void is judged as before, but its source stays on disk. | The scenario `last-copy-follows-unlogged-block` |
+| [LOSS-07](bugs/LOSS-07.md) | Parts that v0.2 has merged keep changed values of an added column. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** from values that a client supplied | `TestColumnsOfFormat1KeepTheirValues` for unmerged parts |
+| [WRONG-200](bugs/WRONG-200.md) | One `--abandon-ddl` gives up a `DELETE`, and a second brings it back. Replicas keep the deleted rows. | **Partly.** A finished delete, and any before finalization, is only reported: [WRONG-450](bugs/WRONG-450.md). | `TestReinstatedDeleteReachesMergedParts` |
+| [WRONG-201](bugs/WRONG-201.md) | A view counts the retry of a dropped or expired insert again, after a `RESTORE` or the loss of all journals. | **Partly.** [A `RESTORE`](bugs/WRONG-201-restore.md) is fixed, except from backups of v0.4. After lost journals the retry is refused, except after a `TRUNCATE` and in three other cases. | `TestStatementsOnThreeShards/counted`, `TestViewDoesNotCountRetryAfterLossOfJournals`, `TestExpectedFailureViewCountsRetryAfterTruncateAndLossOfJournals` |
+| [WRONG-202](bugs/WRONG-202.md) | After `ADD SHARDS` and a second forced restore, `--keep-unproven` counts a retried token twice. | **Fixed** | `TestSecondForcedRestoreListsMovedTokens` |
+| [WRONG-203](bugs/WRONG-203.md) | A retry that overtakes its queued copy after `ADD COLUMN` stores other values. | **Fixed** | `TestRetryDoesNotOvertakeQueuedCopy` |
+| [WRONG-204](bugs/WRONG-204.md) | `RESTORE` revives deleted rows if the newest records of deletes are lost and the table is gone. | **Fixed** for lost records. To a cluster that never had the table, an older copy of the whole destination is indistinguishable from a current one. | `TestDeleteRecordsOfThreeClusters/ends` |
+| [WRONG-205](bugs/WRONG-205.md) | A `DELETE` silently keeps a row for which its condition fails. | **Fixed:** the statement is refused, or the row is reported. | `TestUncheckedRowsAreKeptAndReported` |
+| [WRONG-206](bugs/WRONG-206.md) | After `--assume-lost`, and beside held inserts, results lack saved rows without a mark. | **Partly.** A read with `select_sequential_consistency = 1` is neither marked nor refused. | `TestAssumedLostReplicaReturnsItsRowsOnce`, `TestExpectedFailureSequentialReadIsNotMarkedBesideHeldInsert` |
+| [WRONG-207](bugs/WRONG-207.md) | An old disk replays an insert that the operator has discarded. | **Partly.** Salvage does not wait for the record of a replica that is assumed lost. | `TestOldDiskWaitsForOnlyRecordOfDiscard`, `TestDiscardOutlivesDisksThatHaveRunIt` |
+| WRONG-208 | `2027030410`, meant as `YYYYMMDDhh`, is stored as a time in 2034. | **[Indistinguishable](ambiguous-input.md)** from a Unix time, by its value | None |
+| [WRONG-42](bugs/WRONG-42.md), [WRONG-51](bugs/WRONG-51.md) | clickhouse-connect returns a cut result as whole or as empty. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** for the server: only the driver sees the cut. | `TestOnlyLastChunkEndsBetweenBlocks` for a cut without a proxy |
+| [LOSS-37](bugs/LOSS-37.md), [WRONG-35](bugs/WRONG-35.md), [WRONG-97](bugs/WRONG-97.md) | Two drivers repeat an `INSERT` after a lost reply, which doubles it without a token. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** from a new insert, except for clickhouse-connect's repeat on a new connection to the same node | `TestRepeatedCommandIsStoredOnce` for that exception |
+| [WRONG-86](bugs/WRONG-86.md) | A retry without a token is doubled after overload has refused it for a whole window. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** for the shard. A prototype in the refusing node refused new inserts too. | None |
+| [LOSS-51](bugs/LOSS-51.md), [WRONG-07](bugs/WRONG-07.md), [WRONG-45](bugs/WRONG-45.md), WRONG-209 | A retry without a token is doubled if an omitted `DEFAULT now()` has changed, or if it is encoded again after `DROP COLUMN`, in another format, or after `MODIFY COLUMN`. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** in the first two cases. The others are not yet attempted. | None |
+| WRONG-210 | A retry with a token is stored again after `DROP PARTITION`, and in the other table after `EXCHANGE` or `RENAME`. | **Not yet attempted** | None |
+| WRONG-211 | After two forced restores, two shards can store the same offsets of a stream. `doubled_ranges` only lists them. | **Not yet attempted** | None |
+| WRONG-212 | `--keep-unproven`, `--omit-unproven` and replays can publish part of an insert, a refused one, or dropped rows. | **Not yet attempted.** The operator decides in each case. | None |
+| [WRONG-213](bugs/WRONG-213.md) | An insert of unknown outcome appears hours later, by salvage. | **Partly.** It is held, except after a forced restore or an uncertain epoch start. | The scenario `unacknowledged-insert-after-trim`, `TestExpectedFailureUnacknowledgedInsertAppearsAfterFork` |
+| [WRONG-81](bugs/WRONG-81.md), [WRONG-98](bugs/WRONG-98.md) | The retry of an insert that v0.3 has saved under a fallback token can be doubled. So can an asynchronous one across mixed builds. | **Not yet attempted** | None |
+| [WRONG-20](bugs/WRONG-20.md), WRONG-214 | `--from-parts` returns rows that expired under v0.1. Before finalization, a leader of v0.3 keeps unproven rows without asking. | **Not yet attempted** | None |
+| [WRONG-105](bugs/WRONG-105.md) | An omitted `Date32` is 1970-01-01, where ClickHouse often has 1900-01-01. | **Not yet attempted.** It needs a version for each column. | None |
+| [WRONG-215](bugs/WRONG-215.md) | A `SummingMergeTree` shows a key with zero sums depending on the plan. `ReplacingMergeTree` breaks ties by value. Date functions wrap out of range. | **Not yet attempted.** Four options were examined and rejected for the first case. | `TestExpectedFailureZeroSumsDependOnPlan` |
+| WRONG-216 | `SELECT *` on a node that was briefly unreachable lacks a column that was just added. | **Not yet attempted** since [the catalog's design](catalog.md) named it. A shard [refuses a plan](history-check.md) whose asterisk predates a column that it has. | None |
+| CRASH-200 | A clone with the original's host names, or of a directory of v0.3, ends the original's nodes on the same etcd. | **Not yet attempted.** [The limit](copies.md) | None |
+| [CRASH-14](bugs/CRASH-14.md) | A frozen, replaced process resumes after a wipe and restarts, and its replacement exits. | **Fixed** with [LOSS-202](bugs/LOSS-202.md), apart from what remains of that | `TestFrozenProcessExitsAfterRestartOfPeers` |
+| [LOSS-25](bugs/LOSS-25.md) | Before the upgrade from v0.3 is finalized, a crafted `INSERT ... SELECT` can make another insert count as a duplicate. | **Not yet attempted** | None |
+| CRASH-201 | The catalog has Kafka passwords in clear text. One key on every machine gives full access for ten years. | **Not yet attempted** | None |
+| [CRASH-202](bugs/CRASH-202.md) | After an erasure is done, values remain in symbol tables, old dictionaries, the query log, held files and the condition of a failed delete. | **Partly.** Only the query log is fixed. | `TestDeleteErasesValuesFromQueryLog`, `TestExpectedFailureSymbolTableKeepsPieceOfDeletedRows` |
+| CRASH-203 | Memory can exceed its accounting: a query with a limit of 683 MiB took its process to 1,900. | **Not yet attempted.** [The measurement](expression-memory.md) | None |
+
+"None" means that the journal names no present test of the case. For the cases that remain, older files name tests that have since been renamed.
+The manual has the present tests of [the drivers](../docs/clients.md#defects-of-drivers), of [retries without a token](../docs/clients.md#retries-that-are-stored-twice) and of [the fault model](../docs/protocol.md#fault-model).
