@@ -5,8 +5,8 @@ their time. [Performance](../docs/performance.md) has the current ones, and [the
 
 | Topic | Decisions |
 | --- | --- |
-| Replication and restore | [A registry derived from the replicas](restore-design.md), [the replication core](replication-core.md), [fork rules](fork-rules.md), [the checker's reads after a fork](fork-reads.md), [slow recovery steps](slow-recovery.md), [leader placement](leader-placement.md), [zones](zones.md), [the identity of an ensemble](ensemble-identity.md), [the loss and return of a zone](zone-failover.md), [slow leaders](slow-leader.md), [two processes of one node](duplicate-processes.md), [the transport between nodes](peer-transport.md), [copies of a cluster or disk](copies.md), [forced restores](forced-restore-decisions.md), [held inserts](held-inserts.md), [when a backup may load](backup-load-rule.md), [backups to a directory or S3](backups.md), [the records of deletes that a restore trusts](delete-records.md), [rows that are sent again after a restore](restored-deletes.md), [the disk queue](disk-queue.md), [loading block IDs](block-index-load.md) |
-| Catalog | [A catalog that cannot fork silently](catalog-consensus.md), [its first design](catalog.md), [proposers that abort each other](catalog-contention.md), [inserts on a node that lacks the latest DDL](stale-schema.md), [DDL that an assumed loss abandons](lost-ddl.md), [reissued deletes](reissued-deletes.md), [function versions](function-versions.md), [changing a column](column-changes.md), [`REPLACE PARTITION`](replace-partition.md), [bloom filters, aliases and nested columns](skip-indexes.md), [statements that mean less in ClickHouse](clickhouse-habits.md) |
+| Replication and restore | [A registry derived from the replicas](restore-design.md), [the replication core](replication-core.md), [fork rules](fork-rules.md), [the checker's reads after a fork](fork-reads.md), [slow recovery steps](slow-recovery.md), [leader placement](leader-placement.md), [zones](zones.md), [the identity of an ensemble](ensemble-identity.md), [the loss and return of a zone](zone-failover.md), [slow leaders](slow-leader.md), [a late append after a handover](late-append-after-handover.md), [two processes of one node](duplicate-processes.md), [the transport between nodes](peer-transport.md), [copies of a cluster or disk](copies.md), [forced restores](forced-restore-decisions.md), [held inserts](held-inserts.md), [when a backup may load](backup-load-rule.md), [backups to a directory or S3](backups.md), [the records of deletes that a restore trusts](delete-records.md), [rows that are sent again after a restore](restored-deletes.md), [the disk queue](disk-queue.md), [loading block IDs](block-index-load.md) |
+| Catalog | [A catalog that cannot fork silently](catalog-consensus.md), [its first design](catalog.md), [proposers that abort each other](catalog-contention.md), [inserts on a node that lacks the latest DDL](stale-schema.md), [DDL that an assumed loss abandons](lost-ddl.md), [reissued deletes](reissued-deletes.md), [a killed DDL statement](killed-ddl.md), [function versions](function-versions.md), [changing a column](column-changes.md), [`REPLACE PARTITION`](replace-partition.md), [bloom filters, aliases and nested columns](skip-indexes.md), [statements that mean less in ClickHouse](clickhouse-habits.md) |
 | etcd | [Starting and repairing members](coordinator-start.md), [the size of its database](registry-size.md), [recognizing a snapshot restore](etcd-lineage.md) |
 | Inserts | [Where a part is built](insert-forwarding.md), [streams and random IDs](streams.md), [added shards and replaced nodes](added-shards.md), [DDL beside the queue, and moved tokens after forced restores](queue-order-and-forced-restores.md), [relaying a backfill, and flow control](insert-relay.md), [the insert queue](insert-queue.md), [why it is off by default](queue-opt-in.md), [inserts into a `Null` table](null-table-identity.md), [the content hash](content-hash.md), [the digests of a token](token-digests.md), [the identity of an insert](insert-identity.md), [admission](insert-admission.md), [the fixed cost](insert-fixed-cost.md), [each way in](ways-in.md), [staging files](staging-files.md), [large inserts](large-inserts.md), [a model of placement](placement-model.md), [the edge of the window](window-edge.md), [fallback tokens](fallback-token-origin.md), [the packages of identity](identity-packages.md), [deduplication by content behind one type](content-identity-package.md), [partial batches and held inserts](partial-batches.md), [the Kafka engine](kafka.md), [Kafka's leader epochs](kafka-epochs.md) |
 | Input formats | [Decoding speed](format-decoding.md), [gzip JSON](inflate.md), [untrusted and untidy input](format-untrusted-input.md), [when a layout is guessed](layout-guessing.md), [ambiguous input](ambiguous-input.md) |

@@ -75,6 +75,34 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-69](LOSS-69.md): A lagging node made clickhouse-go omit the value of an added column
 - [LOSS-70](LOSS-70.md): A script stored its next statement as rows of inline data
 - [LOSS-72](LOSS-72.md): The staged file of a refused replay was the last copy
+- [LOSS-200](LOSS-200.md): A void kept a merged file that lacked an insert of its range
+- [LOSS-201](LOSS-201.md): The insert queue acknowledges a token with other values, and its rows stay outside the table
+- [LOSS-202](LOSS-202.md): A replaced process counted again after its peers had restarted
+- [LOSS-203](LOSS-203.md): A DELETE in a test cluster applied to later restores of the original backups
+- [LOSS-204](LOSS-204.md): A failed first batch of a stream leaves no gap
+- [LOSS-205](LOSS-205.md): An incremental backup succeeded on a damaged base
+- [LOSS-206](LOSS-206.md): A truncation of Kafka's log went unnoticed after SKIP STREAM or a forced restore
+- [LOSS-207](LOSS-207.md): Two lost journals could fork a shard whose checkpoint was partial
+- [LOSS-208](LOSS-208.md): A retry was told that its rows are saved, although a forced restore had lost some
+- [LOSS-211](LOSS-211.md): A first row of strings was taken for a header
+- [LOSS-212](LOSS-212.md): A staged last copy was deleted after a void
+- [LOSS-300](LOSS-300.md): A TTL with coalesce made its table unreadable at the first expiry
+- [LOSS-301](LOSS-301.md): A DELETE whose condition needs over 256 MiB made its table unreadable
+- [LOSS-302](LOSS-302.md): ADD COLUMN checked its default on visible rows, and computed it on stored ones
+- [LOSS-303](LOSS-303.md): A clone's DELETE removed rows from restores of the original's backups
+- [LOSS-304](LOSS-304.md): BACKUP took S3's 409 for a written object
+- [LOSS-305](LOSS-305.md): A Kafka view that started at its group's offset skipped or doubled messages
+- [LOSS-306](LOSS-306.md): After two unclean elections of Kafka, messages were skipped
+- [LOSS-307](LOSS-307.md): system.streams omits a stream, and two Null tables share their offsets
+- [LOSS-308](LOSS-308.md): A retry into a Null table gets a permanent error, and one view never gets its rows
+- [LOSS-309](LOSS-309.md): No documented RESTORE returned the rows of a view whose Kafka table has a password
+- [LOSS-310](LOSS-310.md): The size guard of drops let a large table go
+- [LOSS-404](LOSS-404.md): The TTL removed rows after SYSTEM STOP MERGES had returned
+- [LOSS-409](LOSS-409.md): MODIFY COLUMN made the TTL delete saved rows
+- [LOSS-451](LOSS-451.md): An insert without a token was a duplicate of a salvaged one whose rows were deleted
+- [LOSS-474](LOSS-474.md): RESTORE applied a DELETE that was older than the backup
+- [LOSS-510](LOSS-510.md): A node with an older catalog dropped a table above the limit
+- [LOSS-522](LOSS-522.md): system.streams showed the offsets of another stream under the name of a view
 
 ## Doubled rows and wrong answers
 
@@ -179,6 +207,40 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-103](WRONG-103.md): WITH FILL and shadowed WITH items differed from ClickHouse
 - [WRONG-104](WRONG-104.md): LIMIT 0 omitted the row of WITH TOTALS
 - [WRONG-105](WRONG-105.md): A materialized view wrapped dates and times that ClickHouse saturates
+- [WRONG-200](WRONG-200.md): Deleted rows stayed after two forced catalogs
+- [WRONG-201](WRONG-201.md): After the loss of all journals, a view counted the retry of a dropped insert again
+- [WRONG-201-restore](WRONG-201-restore.md): After a RESTORE, a view counted the retry of a dropped insert again
+- [WRONG-202](WRONG-202.md): `--keep-unproven` counted a moved token twice
+- [WRONG-203](WRONG-203.md): A retry that overtakes its queued copy after ADD COLUMN stores other values
+- [WRONG-204](WRONG-204.md): RESTORE revived deleted rows if the newest records were lost and the table was gone
+- [WRONG-205](WRONG-205.md): A DELETE silently kept a row for which its condition fails
+- [WRONG-206](WRONG-206.md): Results that lacked rows after a forced restore were not marked
+- [WRONG-207](WRONG-207.md): An old disk replayed a discarded insert
+- [WRONG-213](WRONG-213.md): An insert of unknown outcome appeared hours later
+- [WRONG-215](WRONG-215.md): A SummingMergeTree shows or omits a key with zero sums, depending on the plan
+- [WRONG-300](WRONG-300.md): Ten causes of wrong SQL answers
+- [WRONG-301](WRONG-301.md): Views were accepted that depend on the batches, or whose rows the target cannot store
+- [WRONG-302](WRONG-302.md): A column of anyLast returned older values
+- [WRONG-303](WRONG-303.md): The rows of a refused REPLACE PARTITION appeared later
+- [WRONG-304](WRONG-304.md): REPLACE PARTITION published rows that its source had superseded
+- [WRONG-305](WRONG-305.md): A projection kept the result of an undone DELETE
+- [WRONG-306](WRONG-306.md): A DELETE succeeded and kept a row that its WHERE selects
+- [WRONG-307](WRONG-307.md): One row for which the TTL fails stopped the expiry of all others
+- [WRONG-308](WRONG-308.md): A query that started again omitted acknowledged inserts without a mark
+- [WRONG-309](WRONG-309.md): A retry into a Null table is stored again once its view has another name
+- [WRONG-310](WRONG-310.md): A returning leader doubled rows of a running RESTORE
+- [WRONG-311](WRONG-311.md): RESTORE returned deleted rows although the destination had lost nothing
+- [WRONG-312](WRONG-312.md): The runbook's repairs changed stored values, doubled the rows of views, and returned erased rows
+- [WRONG-313](WRONG-313.md): A restored view read the original database
+- [WRONG-314](WRONG-314.md): MATERIALIZE TTL succeeds, and leaves the expired rows of a queued insert
+- [WRONG-401](WRONG-401.md): A replica on an old disk served expired rows, or never served again
+- [WRONG-403](WRONG-403.md): An insert committed behind a finished expiry, and replicas then differed
+- [WRONG-406](WRONG-406.md): Settings of a subquery were accepted and ignored
+- [WRONG-450](WRONG-450.md): A finished DELETE that a second forced catalog brings back skips merged files
+- [WRONG-470](WRONG-470.md): The retry of INSERT ... SELECT with states of sets was refused, or stored again
+- [WRONG-511](WRONG-511.md): Copies from a restored table returned deleted rows
+- [WRONG-520](WRONG-520.md): While builds were mixed, the retry of INSERT ... SELECT with states was stored twice
+- [WRONG-524](WRONG-524.md): A retry doubles a row that has moved to another view with the same target
 
 ## Crashes and failed guards
 
@@ -206,6 +268,14 @@ A class is that of the first report. A bug with several causes can have several 
 - [CRASH-20](CRASH-20.md): A node with a staged file did not start
 - [CRASH-21](CRASH-21.md): A candidate that counted as empty cut its applied entries
 - [CRASH-22](CRASH-22.md): `ATTACH BACKUP` crashed a node whose cluster file lacked a shard
+- [CRASH-202](CRASH-202.md): Values remain on the disks after an erasure is done
+- [CRASH-300](CRASH-300.md): Unfinished deletes exhausted the memory of all replicas
+- [CRASH-301](CRASH-301.md): After a long history of DDL, no node could restart within its memory
+- [CRASH-302](CRASH-302.md): One unreadable pack keeps its node from starting
+- [CRASH-303](CRASH-303.md): Inserts take the last inode, and then nothing can be dropped
+- [CRASH-304](CRASH-304.md): Erased values, parameters and passwords were disclosed
+- [CRASH-408](CRASH-408.md): The registration of a replaced node ended its successor
+- [CRASH-475](CRASH-475.md): RESTORE after many finished deletes ended all three replicas
 
 ## Work that stopped
 
@@ -257,6 +327,27 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-45](HANG-45.md): A coordinator of an earlier ensemble joined the new one with its log
 - [HANG-46](HANG-46.md): `--from-parts` waited if one replica had not started the table
 - [late-append-after-handover](../late-append-after-handover.md): A late append undid a handover
+- [HANG-200](HANG-200.md): A flood of queries stops inserts
+- [HANG-201](HANG-201.md): The simulated operator omitted the flag that the status named
+- [HANG-300](HANG-300.md): Queries with long IN lists stop inserts
+- [HANG-301](HANG-301.md): A large aggregation waits for one frozen replica without a timeout
+- [HANG-302](HANG-302.md): Concurrent inserts into a Null table deadlock on memory
+- [HANG-303](HANG-303.md): The insert queue is never delivered, and every query of its table fails
+- [HANG-304](HANG-304.md): No delete finishes while further ones arrive
+- [HANG-305](HANG-305.md): After one failed read, sync or open, no delete of the table finishes
+- [HANG-306](HANG-306.md): A merge fills the disks to 0 bytes, again and again
+- [HANG-307](HANG-307.md): With 100 views a DELETE never succeeds, and its attempts stop inserts
+- [HANG-308](HANG-308.md): If shard 1 dies during a drop, the other shards refuse inserts until it returns
+- [HANG-309](HANG-309.md): Brief throttling restarted the upload of a whole shard
+- [HANG-310](HANG-310.md): DISTINCT on many shards does not spill, and a large aggregation needs skipped shards
+- [HANG-311](HANG-311.md): --void-missing was refused for ever for a queued part
+- [HANG-400](HANG-400.md): Unfinished expiries made a definition too large for the log
+- [HANG-407](HANG-407.md): One insert into a Null table with two views deadlocks with itself
+- [HANG-460](HANG-460.md): A node on an empty disk could not rejoin after both peers were replaced
+- [HANG-472](HANG-472.md): Stalled exports stop the views of Kafka and Null tables
+- [HANG-512](HANG-512.md): The removal of old backups by age stopped backups and deletes
+- [HANG-513](HANG-513.md): A restored table refused all inserts while the status was healthy
+- [HANG-521](HANG-521.md): A clean Kafka election paused a view that had been created while stopped
 
 ## Other broken promises
 
@@ -305,6 +396,21 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-61](OTHER-61.md): A native insert panicked while the catalog was unavailable
 - [OTHER-62](OTHER-62.md): A dry run beside an election took the registry for that of a clone
 - [killed-ddl](../killed-ddl.md): A killed DDL statement got a retryable code
+- [OTHER-200](OTHER-200.md): After a DELETE, RESTORE refused a view that took inserts during its backup
+- [OTHER-300](OTHER-300.md): An insert into a Null table with two views is never queued
+- [OTHER-301](OTHER-301.md): Identical retries of restored inserts were refused, or kept as rejected
+- [OTHER-302](OTHER-302.md): Neither CHECK TABLE nor the scrub checks a pack's table of contents
+- [OTHER-303](OTHER-303.md): Without a registry, a missed drop or replacement refuses reads
+- [OTHER-304](OTHER-304.md): A node cannot move to an address that replace-node has retired
+- [OTHER-305](OTHER-305.md): A Kafka quota was reported as a protocol error
+- [OTHER-402](OTHER-402.md): ATTACH BACKUP refused a backup that never left the node
+- [OTHER-405](OTHER-405.md): Two valid statements got permanent errors
+- [OTHER-420](OTHER-420.md): An archive failed permanently beside a DROP COLUMN of a target
+- [OTHER-430](OTHER-430.md): BACKUP ALL failed if a table was dropped or replaced before its turn
+- [OTHER-471](OTHER-471.md): A small node refused a valid zstd or Brotli body with code 117
+- [OTHER-473](OTHER-473.md): The retry of a deleted insert was told to store its rows again
+- [OTHER-490](OTHER-490.md): An export did not load after ADD COLUMN of an array with another size
+- [OTHER-523](OTHER-523.md): A retry with states through a Null table could not write a dropped partition again
 
 ## Faulty checks
 
@@ -330,6 +436,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [TEST-20](TEST-20.md): The simulator reported a catalog entry in flight as lost
 - [TEST-21](TEST-21.md): The simulated operator missed a replaced disk
 - [TEST-22](TEST-22.md): Two fault tests missed their set-up on a starved machine
+- [TEST-201](TEST-201.md): The history check accepts an acknowledged conflict
 
 ## Suspected faults
 
@@ -344,3 +451,4 @@ A class is that of the first report. A bug with several causes can have several 
 - [LEAD-20](LEAD-20.md): Three of 200,000 schedules failed after force flags
 - [LEAD-21](LEAD-21.md): A merge could include expired rows after a forced restore
 - [LEAD-23](LEAD-23.md): A snapshot made an intact disk look old
+- [LEAD-201](LEAD-201.md): A stalled leader could start an expiry after a change of the TTL
