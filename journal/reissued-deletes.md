@@ -20,4 +20,6 @@ Reading the prototype showed two faults that any reissue has, and that the simul
 - **A footer names the delete for which rows were removed**, so that a file with an abandoned delete is not served. A reissued version exists in only one generation. If that was given up in turn, every rewritten file
   would have gone to salvage, although the kept catalog has the delete. The footer therefore has `Version`. Test: the scenario `reissuing-generation-is-abandoned`.
 
+A third was found later: the abandoned generation can have dropped a column of the condition ([LOSS-500](bugs/LOSS-500.md)).
+
 The entry's `format_version` decides whether it reissues, so v0.4 and this release derive the same state from every entry that both can read.

@@ -146,7 +146,8 @@ func (g *group) createSelectedDeletes(table *schema.Table, isSelected func(schem
 			if !isSelected(d) || !deletion.AffectsPartition(d, summary.PartitionID) {
 				continue
 			}
-			switch fileDelete, err := g.loadFileDelete(ctx, table, d, file, summary.PartitionID); {
+			switch fileDelete, err := g.loadFileDelete(ctx, table, d, file, summary); {
+			case errors.Is(err, errColumnAbandoned):
 			case err != nil && deletion.CanOmitReissued(d, table.Deletes, catalog, appliedVersion, err):
 			case errors.Is(err, deletion.ErrConditionErased) && d.Expiry != nil && !areFilesServed:
 			case errors.Is(err, deletion.ErrConditionErased):
@@ -173,7 +174,8 @@ func (g *group) createSelectedDeletes(table *schema.Table, isSelected func(schem
 }
 
 // loadFileDelete fails with deletion.ErrConditionErased unless file has the values of the dropped columns that d reads.
-func (g *group) loadFileDelete(ctx context.Context, table *schema.Table, d schema.Delete, file *part.File, partitionID string) (part.Delete, error) {
+// It fails with errColumnAbandoned if file must keep its rows.
+func (g *group) loadFileDelete(ctx context.Context, table *schema.Table, d schema.Delete, file *part.File, summary part.Summary) (part.Delete, error) {
 	restored, droppedIDs := deletion.RestoreDroppedColumns(table, d)
 	if restored == nil {
 		return part.Delete{}, deletion.ErrConditionErased
@@ -187,7 +189,27 @@ func (g *group) loadFileDelete(ctx context.Context, table *schema.Table, d schem
 	if droppedIDs != nil {
 		condition = nil // The caller's reader lacks those columns, and Borrow supplies another.
 	}
-	return g.createFileDelete(restored, d, partitionID, condition), err
+	if err == nil && d.Version <= summary.TableVersion { // Only a reissued delete applies to such a file.
+		err = g.checkReissuedColumns(restored, d, file)
+	}
+	return g.createFileDelete(restored, d, summary.PartitionID, condition), err
+}
+
+var errColumnAbandoned = errcode.New(errcode.NoSuchColumnInTable, "the file was merged under an abandoned generation that lacked a column of the delete")
+
+// checkReissuedColumns takes a file that an abandoned generation has written. That generation can have dropped a column of d. A reader
+// then gives all rows its default, which says nothing about the values for which d was issued.
+func (g *group) checkReissuedColumns(table *schema.Table, d schema.Delete, file *part.File) error {
+	missingIDs, err := file.ListMissingColumns(table)
+	if err != nil || !slices.ContainsFunc(d.ColumnIDs, func(id schema.ColumnID) bool { return slices.Contains(missingIDs, id) }) {
+		return err
+	}
+	return cmp.Or(file.ScanInserts(func(insert part.Insert) error {
+		if d.Expiry == nil && insert.TableVersion < d.Version { // The forced generation has suspended the TTL, and said so.
+			g.reportFailedRow(d.ConditionID, part.FailedRow{File: file, Cause: errColumnAbandoned})
+		}
+		return nil
+	}), error(errColumnAbandoned))
 }
 
 // createFileDelete takes the result of loadCondition.

@@ -18,14 +18,19 @@ func startFixtureWithUsers(t *testing.T) *fixture {
 	return f
 }
 
-// mergeUnderForcedCatalog gives up what only holder knows, and merges the user 3 into the parts of survivor. holder is then started.
-func (f *fixture) mergeUnderForcedCatalog(holder, erased, survivor *clustertest.Node) {
+// forceCatalog gives up what only holder knows. survivor then takes the statements.
+func (f *fixture) forceCatalog(holder, erased, survivor *clustertest.Node) {
 	holder.Kill()
 	require.NoError(f.t, erased.Erase())
 	f.wipeRegistry()
 	f.startNodes(erased, survivor)
 	f.waitForCommand("restore --abandon-ddl --assume-lost "+holder.Name, 0, "")
 	f.node = survivor
+}
+
+// mergeUnderForcedCatalog merges the user 3 into the parts of survivor after forceCatalog. holder is then started.
+func (f *fixture) mergeUnderForcedCatalog(holder, erased, survivor *clustertest.Node) {
+	f.forceCatalog(holder, erased, survivor)
 	f.save("b", 3)
 	f.run("OPTIMIZE TABLE events FINAL")
 	f.startNodes(holder)
@@ -41,6 +46,28 @@ func TestReinstatedDeleteReachesMergedParts(t *testing.T) {
 	f.waitForCommand("restore --abandon-ddl --keep-catalog "+holder.Name, 0, "")
 	f.node.WaitForResult(t, "SELECT is_done FROM system.mutations", "1")
 	f.expectUsers("[2,3]")
+}
+
+// The abandoned generation has dropped the column of both deletes, so the merged rows have its default, which both match.
+func TestReinstatedDeletesSpareRowsThatLackTheirColumn(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	holder, erased, survivor := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.run("CREATE TABLE t (id UInt8, time DateTime) ENGINE = MergeTree ORDER BY id", "INSERT INTO t VALUES (1, 5), (2, 100), (3, now())",
+		"SYSTEM SYNC REPLICA ON CLUSTER '{cluster}' t")
+	f.waitForCommand("status", 0, "HEALTHY")
+	survivor.Kill()
+	f.run("DELETE FROM t WHERE time < 10", "ALTER TABLE t MODIFY TTL time + INTERVAL 1 DAY", "ALTER TABLE t MATERIALIZE TTL")
+	f.forceCatalog(holder, erased, survivor)
+	f.run("ALTER TABLE t DROP COLUMN time", "INSERT INTO t VALUES (4)", "OPTIMIZE TABLE t")
+	for _, node := range []*clustertest.Node{erased, survivor} {
+		node.WaitForResult(t, "SELECT count() FROM system.parts WHERE table = 't' AND active", "1")
+	}
+	f.startNodes(holder)
+	f.waitForCommand("restore --abandon-ddl --keep-catalog "+holder.Name, 0, "")
+	f.node.WaitForResult(t, "SELECT min(is_done) FROM system.mutations", "1")
+	f.expectResult("SELECT id FROM t WHERE id > 2 ORDER BY id", "3, 4")
+	f.waitForCommand("status", 2, "NO_SUCH_COLUMN_IN_TABLE")
 }
 
 // The delete has finished, so its condition is erased. It is correct that the table lacks its rows, or refuses reads.
