@@ -88,6 +88,39 @@ func TestUncheckedRowsAreKeptAndReported(t *testing.T) {
 	f.expectResult("SELECT id FROM t", "3")
 }
 
+// The value that stands for a failed default outlasts that default, and its type.
+func TestTTLSparesRowsWhoseFormerDefaultHasFailed(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	for index, testCase := range []struct{ change, ttl string }{
+		{"MODIFY COLUMN time REMOVE DEFAULT", "time"},
+		{"MODIFY COLUMN copy DEFAULT 0", "copy"},
+		{"MODIFY COLUMN time Nullable(DateTime('UTC')) DEFAULT NULL", "assumeNotNull(time)"},
+	} {
+		name := fmt.Sprint("t", index)
+		alter := "ALTER TABLE " + name + " ON CLUSTER '{cluster}' "
+		f.run("CREATE TABLE "+name+" (id UInt8, text String) ENGINE = MergeTree ORDER BY id", "INSERT INTO "+name+" VALUES (1, '0'), (2, 'n/a'), (3, '30')",
+			alter+"FREEZE WITH NAME 'before'", "TRUNCATE TABLE "+name, alter+"ADD COLUMN time DateTime('UTC') DEFAULT toDateTime(toUInt32(text)), ADD COLUMN copy DateTime('UTC') DEFAULT time",
+			alter+"ATTACH BACKUP 'before'", "INSERT INTO "+name+" VALUES (4, 'n/a', 40, 40)", "OPTIMIZE TABLE "+name+" FINAL",
+			alter+testCase.change, alter+"MODIFY TTL "+testCase.ttl+" + INTERVAL 1 DAY SETTINGS mutations_sync = 2")
+		f.expectResult("SELECT id FROM "+name, "2")
+	}
+}
+
+// An archive needs every replica.
+func TestTargetOfViewIsAlteredWithoutOneReplica(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	f.run("CREATE TABLE totals (day UInt8, email String, events UInt64) ENGINE = SummingMergeTree ORDER BY (day, email)",
+		"CREATE MATERIALIZED VIEW totals_view TO totals AS SELECT day, email, count() AS events FROM events GROUP BY day, email")
+	f.save("a", 1)
+	f.waitForCommand("status", 0, "HEALTHY")
+	f.Nodes[2].Kill()
+	f.run("ALTER TABLE totals ADD COLUMN upper_email String DEFAULT upper(email)", "ALTER TABLE totals MODIFY TTL toDate('2100-01-01') + length(lower(email))")
+	f.expectResult("SELECT DISTINCT upper_email FROM totals", strings.ToUpper(formatEmail(1)))
+	f.expectError("ALTER TABLE totals ADD COLUMN number String DEFAULT toString(toUInt8(email))", "could fail")
+}
+
 func TestUnusualTTLsExpireRows(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 1)

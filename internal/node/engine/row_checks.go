@@ -66,7 +66,7 @@ func (e *Engine) handleCheckRows(ctx context.Context, request *rowCheckRequest) 
 func (x *execution) checkRows(ctx context.Context, table, altered *schema.Table, check deletes.Check) error {
 	definition, err := json.Marshal(altered)
 	if err == nil {
-		err = x.storeVisibleRows(ctx, table)
+		err = x.storeVisibleRows(ctx, table, check.Condition != nil)
 	}
 	if err != nil {
 		return err
@@ -95,8 +95,9 @@ func (x *execution) checkRows(ctx context.Context, table, altered *schema.Table,
 	})
 }
 
-// storeVisibleRows puts the rows that a query would find in the insert queue, or derive for a view, into the files of table.
-func (x *execution) storeVisibleRows(ctx context.Context, table *schema.Table) error {
+// storeVisibleRows puts the rows of the insert queue into the files of table, and with archivesViews those that a query derives for a view.
+// An archive needs every replica, which only a DELETE needs anyway. Such a view allows no default that can fail in its target.
+func (x *execution) storeVisibleRows(ctx context.Context, table *schema.Table, archivesViews bool) error {
 	if err := x.checkShardCount(table); err != nil {
 		return err
 	}
@@ -105,7 +106,7 @@ func (x *execution) storeVisibleRows(ctx context.Context, table *schema.Table) e
 	if err := x.waitForQueue(ctx, table, replica.DrainOptions{}); err != nil {
 		return errcode.New(errcode.TableIsReadOnly, "the insert queues of %s must first be delivered: %v", ddl.GetName(table), err)
 	}
-	if !table.IsRollupTarget() {
+	if !archivesViews || !table.IsRollupTarget() {
 		return nil
 	}
 	return x.archiveRollups(ctx, table)

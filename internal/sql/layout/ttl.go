@@ -24,6 +24,8 @@ type compiledTTL struct {
 	checkedDefaults map[int]*expr.Program
 	// earlierDefaults has the same keys, and those defaults with the functions of formats 1 and 2, which wrapped to other values.
 	earlierDefaults map[int][]*expr.Program
+	// failingDefaults has the indexes of the added columns that the TTL depends on, and whose default can fail for an older row.
+	failingDefaults []int
 	inputs          []int // The indexes of the columns that all these read.
 	sources         []int // The indexes of the columns that the TTL reads, also through defaults.
 	canFail         bool  // See Layout.CanTTLFail.
@@ -77,6 +79,7 @@ func (l *Layout) compileCheckedDefault(index int, options expr.Options) *expr.Pr
 // compileCheckedDefaults covers a TTL on a column such as `expiry DateTime DEFAULT time + INTERVAL 100 YEAR`, which stores a wrapped value.
 func (l *Layout) compileCheckedDefaults() {
 	sources := slices.Clone(l.ttl.inputs)
+	l.findFailingDefaults()
 	for _, index := range slices.Backward(l.defaultOrder) {
 		if l.defaults[index] == nil || !slices.Contains(sources, index) {
 			continue
@@ -99,9 +102,51 @@ func (l *Layout) compileCheckedDefaults() {
 	l.ttl.inputs, l.ttl.sources = slices.Compact(l.ttl.inputs), sources
 }
 
-// hasInvalidDefault reports whether a value of the column at index can be the result of a default that has overflowed, or can stand
-// for one that has failed. It examines single rows, because the default can also fail for a row whose value the insert supplied.
-func (l *Layout) hasInvalidDefault(index int, rows *column.Block, resources *expr.Resources) bool {
+// findFailingDefaults follows the defaults of older rows, which a MODIFY COLUMN does not change.
+func (l *Layout) findFailingDefaults() {
+	sources := slices.Clone(l.ttl.inputs)
+	for position := 0; position < len(sources); position++ {
+		index := sources[position]
+		id, program := l.table.Columns[index].ID, l.partDefaults[index]
+		if recorded := l.recordedDefaults[index]; recorded != nil {
+			program = recorded.partDefaults[len(recorded.fields)-1]
+		}
+		if program == nil || !l.CanPartLackColumn(id) || slices.Contains(sources[:position], index) {
+			continue
+		}
+		inputs := column.MapSlice(l.GetDependencies(id), l.findColumn)
+		if sources = append(sources, inputs...); program.CanFail() {
+			l.ttl.failingDefaults, l.ttl.inputs = append(l.ttl.failingDefaults, index), slices.Concat(l.ttl.inputs, inputs, []int{index})
+		}
+	}
+}
+
+// hasFailedDefault reports whether a value of the column at index can stand for a default that has failed. It is then the default value
+// of the column's type, or of the type that the column had when a merge stored it.
+func (l *Layout) hasFailedDefault(index int, rows *column.Block, resources *expr.Resources) bool {
+	t, values := l.fields[index].Type, l.expandTTLInputs(rows).Vectors[index]
+	substitutes := []column.Vector{graph.NewDefaults(t, 1)}
+	if recorded := l.table.Columns[index].PartDefault; recorded != nil {
+		widened, _ := column.Widen(graph.NewDefaults(recorded.Type, 1), recorded.Type, t)
+		substitutes = append(substitutes, widened)
+	}
+	for row := range rows.RowCount {
+		if !slices.ContainsFunc(substitutes, func(substitute column.Vector) bool { return sortkey.Compare(t, substitute, 0, values, row) == 0 }) {
+			continue
+		}
+		if _, err := l.ComputePartDefault(index, l.expandTTLInputs(rows.Slice(row, row+1)), resources); err != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// checksDefaults reports whether a row can stay although the expression says that it has expired.
+func (c *compiledTTL) checksDefaults() bool { return len(c.checkedDefaults)+len(c.failingDefaults) > 0 }
+
+// hasOverflowedDefault reports whether a value of the column at index can be the result of a default that has overflowed.
+// It examines single rows, because the default can also fail for a row whose value the insert supplied.
+func (l *Layout) hasOverflowedDefault(index int, rows *column.Block, resources *expr.Resources) bool {
 	checked := l.ttl.checkedDefaults[index]
 	evaluateChecked := func(*column.Block) (column.Vector, error) { return nil, expr.ErrOverflow }
 	if checked != nil {
@@ -114,16 +159,11 @@ func (l *Layout) hasInvalidDefault(index int, rows *column.Block, resources *exp
 	for rowIndex := 0; rowIndex < rows.RowCount && resources.Context.Err() == nil; rowIndex++ {
 		row := l.expandTTLInputs(rows.Slice(rowIndex, rowIndex+1))
 		isStored := func(value column.Vector) bool { return sortkey.Compare(t, value, 0, row.Vectors[index], 0) == 0 }
-		switch _, err := evaluateChecked(row); {
-		case errors.Is(err, expr.ErrOverflow):
-			if slices.ContainsFunc(programs, func(declared *expr.Program) bool {
-				computed, err := declared.WithResources(resources).Evaluate(row)
-				return err == nil && (!l.defaults[index].IsDeterministic() || isStored(computed))
-			}) {
-				return true
-			}
-		case err != nil && l.CanPartLackColumn(l.table.Columns[index].ID) && isStored(graph.NewDefaults(t, 1)):
-			return true // A reader gives that value to a row which is older than the column.
+		if _, err := evaluateChecked(row); errors.Is(err, expr.ErrOverflow) && slices.ContainsFunc(programs, func(declared *expr.Program) bool {
+			computed, err := declared.WithResources(resources).Evaluate(row)
+			return err == nil && (!l.defaults[index].IsDeterministic() || isStored(computed))
+		}) {
+			return true
 		}
 	}
 	return false
@@ -180,9 +220,12 @@ func (l *Layout) ComputeExpiry(ctx context.Context, rows *column.Block) (int64, 
 		return math.MaxInt64, err
 	}
 	for index := range l.ttl.checkedDefaults {
-		if l.hasInvalidDefault(index, rows, resources) || ctx.Err() != nil {
+		if l.hasOverflowedDefault(index, rows, resources) || ctx.Err() != nil {
 			return math.MaxInt64, ctx.Err()
 		}
+	}
+	if slices.ContainsFunc(l.ttl.failingDefaults, func(index int) bool { return l.hasFailedDefault(index, rows, resources) }) {
+		return math.MaxInt64, ctx.Err()
 	}
 	return slices.Max(column.GetValues[int64](times)), nil
 }
@@ -205,7 +248,7 @@ func (l *Layout) SelectExpiredRows(ctx context.Context, rows *column.Block, nowS
 			candidates = append(candidates, uint32(row))
 		}
 	}
-	if len(l.ttl.checkedDefaults) == 0 {
+	if !l.ttl.checksDefaults() {
 		return candidates, nil
 	}
 	return l.appendExpiredRows(ctx, nil, rows, candidates, nowSeconds)
@@ -271,6 +314,6 @@ func (l *Layout) AnalyzeExpiry(ctx context.Context, minimums, maximums []column.
 		expiry, _ := l.ComputeExpiry(ctx, &column.Block{RowCount: 1, Vectors: bounds}) // The evaluation of the rows reports an error.
 		return expiry <= nowSeconds
 	}
-	isDecided := verdict == expr.Always && l.ttl.program.IsMonotonic() && len(l.ttl.checkedDefaults) == 0 && !slices.Contains(minimums, nil)
+	isDecided := verdict == expr.Always && l.ttl.program.IsMonotonic() && !l.ttl.checksDefaults() && !slices.Contains(minimums, nil)
 	return verdict != expr.Never, isDecided && hasExpired(minimums) && hasExpired(maximums)
 }

@@ -26,7 +26,7 @@ func newColumnChangeError(command sql.AlterCommand, format string, arguments ...
 		append([]any{command.Kind, sql.QuoteName(command.Column.Name)}, arguments...)...)
 }
 
-// checkCommandKind refuses one of commands if the cluster cannot record it, or if checkAddedDefaults of the engine could not follow it.
+// checkCommandKind refuses one of commands if the cluster cannot record it, or if checkAlteredExpressions of the engine could not follow it.
 func (p *planner) checkCommandKind(command sql.AlterCommand, commands []sql.AlterCommand) error {
 	if !slices.Contains([]sql.AlterKind{sql.RenameColumn, sql.ModifyColumn, sql.ModifySetting, sql.ResetSetting}, command.Kind) {
 		return nil
