@@ -144,17 +144,18 @@ var scenarios = map[string]func(f *fixture, run func(expectedTexts ...string)){
 		f.Nodes[0].Query(f.t, "SYSTEM STOP MERGES "+table)
 		f.insertBatches(2)
 		f.Nodes[0].Query(f.t, "SYSTEM SYNC REPLICA ON CLUSTER '{cluster}' "+table)
-		paths, err := filepath.Glob(filepath.Join(f.Directory, "s1r?", "tables", "*", "tmp"))
+		paths, err := filepath.Glob(filepath.Join(f.Directory, "s1r?", "tables", "*", "parts", evenPartition+"_*.part"))
 		require.NoError(f.t, err)
-		for _, path := range paths { // No merge can create its output.
-			require.NoError(f.t, os.Rename(path, path+".moved"))
+		for index, path := range paths { // A read of a directory fails, and proves no damage.
+			require.NoError(f.t, errors.Join(os.Rename(path, filepath.Join(f.Directory, fmt.Sprint("moved-", index))), os.Mkdir(path, 0o700)))
 		}
 		f.Nodes[0].Query(f.t, "SYSTEM START MERGES "+table)
 		_, err = f.Nodes[0].Execute(f.t, client.Request{Query: "OPTIMIZE TABLE " + table + " PARTITION " + evenPartition + " FINAL"})
 		require.Contains(f.t, fmt.Sprint(err), "a merge of shard 1 of table "+table)
-		run("a merge keeps failing: partition ID ")
-		for _, path := range paths {
-			require.NoError(f.t, os.Rename(path+".moved", path))
+		f.Nodes[0].MustExecute(f.t, client.Request{Query: "OPTIMIZE TABLE " + table + " PARTITION " + oddPartition + " FINAL"})
+		run("a merge keeps failing: partition ID " + evenPartition)
+		for index, path := range paths {
+			require.NoError(f.t, errors.Join(os.Remove(path), os.Rename(filepath.Join(f.Directory, fmt.Sprint("moved-", index)), path)))
 		}
 		run("HEALTHY")
 	},
