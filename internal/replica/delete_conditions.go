@@ -209,7 +209,7 @@ func (g *group) checkReissuedColumns(table *schema.Table, d schema.Delete, file 
 			g.reportFailedRow(d.ConditionID, part.FailedRow{File: file, Cause: errColumnAbandoned})
 		}
 		return nil
-	}), error(errColumnAbandoned))
+	}), errColumnAbandoned)
 }
 
 // createFileDelete takes the result of loadCondition.
