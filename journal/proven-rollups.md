@@ -20,7 +20,7 @@ A value that is no aggregate repeats in each batch, so its column needs an idemp
 | An aggregate may be in the keys of a plain `MergeTree`. | Nothing combines by them, and the OpenTelemetry exporter needs it. |
 | `any` is accepted. | Each split gives one of the values, which is all that it promises. |
 | Existing definitions keep running, with a notice in `status`. | Stopping a view would lose inserts that its source later drops. A lower health would block a rolling upgrade. |
-| An `ALTER` beside such a view succeeds if the check gives the same error before and after. | Otherwise the upgrade would freeze both tables. So those errors have no names of the analyzer. |
+| An `ALTER` beside such a view succeeds if it adds no cause of a refusal. | Otherwise the upgrade would freeze both tables. So those errors have no names of the analyzer. |
 
 An exact cast is `CASE` with a first branch of the type, and no new function, because shards of v0.4 must run the plans of an upgraded node.
 

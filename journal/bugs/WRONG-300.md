@@ -27,10 +27,9 @@ The same report had four smaller differences:
 and 238, 269 and 241 ms after. A sum of 128 bits was tried first: 383 and 581 ms beside 173 and 263, and 482 beside 438 on a busier machine. A query that skips the combining is unchanged.
 A projection no longer answers for the few zones in which it was right without the proof, such as hours for the days of `America/Goose_Bay`. An upgrade keeps its states unless it calls the corrected `JSONExtract`.
 
-**A choice.** In a view, ClickHouse computes the target's `day DEFAULT toDate(hour)` in the zone of the view's result, and in an `INSERT ... SELECT` in that of the column. v0.4 did the same.
-The default now always reads the column's zone, because the stored row otherwise contradicts its own definition. The changelog has that.
+**A choice.** The exact cast first made a target's `day DEFAULT toDate(hour)` read the column's zone, unlike ClickHouse and v0.4. [WRONG-530](WRONG-530.md) reversed that.
 
-**Left.** The function `sum` wraps at 64 bits, as in ClickHouse, so a view that passes 2^63 within one archive stores the wrapped total without an error. An archive that failed instead could never finish.
+**Left.** The function `sum` wraps at 64 bits, as in ClickHouse, so a view that passes 2^63 within one archive stores the wrapped total without an error. An archive that failed instead could never finish. See [WRONG-532](WRONG-532.md).
 
 **Tests.** `TestExactAnswers` (against ClickHouse), `TestShortcutsChangeNoAnswer`, `TestOnlyProvenFormsOfAggregatesAreAccepted`, `TestStoredExpressionsKeepValuesOfFormat4`,
 `TestRefusedDefinitionsKeepTheirRowsAndAreReported`, the lookup in `test/queue`, and the two [property tests](../proven-rollups.md#the-property-tests).

@@ -14,10 +14,22 @@ func TestShortcutsChangeNoAnswer(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{})
 	node := cluster.Nodes[0]
 
-	t.Run("the default of a target reads the zone of its column", func(t *testing.T) {
+	t.Run("the default of a target reads the zone of the view's result", func(t *testing.T) {
 		runAll(t, node, "CREATE TABLE local_times (at DateTime('America/New_York')) ORDER BY at", "CREATE TABLE times (at DateTime, day Date DEFAULT toDate(at)) ORDER BY at",
 			"CREATE MATERIALIZED VIEW times_view TO times AS SELECT at FROM local_times", "INSERT INTO local_times VALUES ('2027-03-01 22:30:00')")
-		expectResult(t, node, "SELECT * FROM times", "2027-03-02 03:30:00 2027-03-02")
+		expectResult(t, node, "SELECT * FROM times", "2027-03-02 03:30:00 2027-03-01")
+	})
+
+	// The default seeds of the property test lack a zone whose constant offset is no multiple of the key's period.
+	t.Run("a projection gives the days of each zone", func(t *testing.T) {
+		runAll(t, node, "CREATE TABLE minutes (at DateTime, PROJECTION p (SELECT count() GROUP BY toStartOfHour(at))) ORDER BY at",
+			"INSERT INTO minutes SELECT 1803859200 + number * 60 FROM numbers(1440)", "ALTER TABLE minutes MATERIALIZE PROJECTION p SETTINGS mutations_sync = 2")
+		for _, zone := range zones {
+			query := fmt.Sprintf("SELECT toDate(at, '%s') AS day, count() FROM minutes GROUP BY day ORDER BY day", zone)
+			if actual, expected := runQuery(t, node, query), runQuery(t, node, query+" SETTINGS optimize_use_projections = 0"); actual != expected {
+				t.Errorf("%s: %q, expected %q", query, actual, expected)
+			}
+		}
 	})
 
 	t.Run("an insert checks the sizes of a view's Nested arrays", func(t *testing.T) {
@@ -112,4 +124,14 @@ func TestExpectedFailureZeroSumsDependOnPlan(t *testing.T) {
 	runAll(t, node, "CREATE TABLE balances (id UInt8, amount Int64) ENGINE = SummingMergeTree ORDER BY id", "INSERT INTO balances VALUES (1, 5), (1, -5), (2, 7)")
 	expectResult(t, node, "SELECT id, amount FROM balances", "2 7")
 	expectResult(t, node, "SELECT id, sum(amount) FROM balances GROUP BY id ORDER BY id", "1 0, 2 7")
+}
+
+// WRONG-532: the sum of a view wraps over several inserts, although the sum of each fits, and so does the total in its column.
+func TestExpectedFailureViewSumWrapsBeforeConversionToFloat(t *testing.T) {
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	runAll(t, node, "CREATE TABLE events (value UInt64) ORDER BY ()",
+		"CREATE MATERIALIZED VIEW totals (wrapped Float64, exact Float64) ENGINE = SummingMergeTree ORDER BY () AS "+
+			"SELECT sum(value) AS wrapped, sum(toFloat64(value)) AS exact FROM events",
+		"INSERT INTO events VALUES (10000000000000000000)", "INSERT INTO events VALUES (10000000000000000000)")
+	expectResult(t, node, "SELECT round(wrapped / 1e18), round(exact / 1e18) FROM totals", "2 20")
 }

@@ -22,3 +22,14 @@ func (t *Type) WithDefaultZone(zoneName string) *Type {
 		}
 	})
 }
+
+// DiffersOnlyInZone reports whether t and other are equal but for a time zone. A time without one is in UTC.
+func (t *Type) DiffersOnlyInZone(other *Type) bool {
+	removeZone := func(level *Type) { level.TimeZone = "" }
+	return !t.WithDefaultZone("UTC").Equal(other.WithDefaultZone("UTC")) && t.mapLevels(removeZone).Equal(other.mapLevels(removeZone))
+}
+
+// CastKeepsZoneOf reports whether a CAST from source to t only keeps the zone of source, which t lacks.
+func (t *Type) CastKeepsZoneOf(source *Type) bool {
+	return t.lacksZone() && t.DiffersOnlyInZone(source)
+}

@@ -196,6 +196,11 @@ func (l *Layout) listInputs(index int) []int {
 	return l.defaults[index].UsedInputs()
 }
 
+// IsReadByDefault reports whether the expression of the column at defaultIndex reads the column at inputIndex.
+func (l *Layout) IsReadByDefault(inputIndex, defaultIndex int) bool {
+	return slices.Contains(l.listInputs(defaultIndex), inputIndex)
+}
+
 // ListVolatileColumns returns the indexes of the columns whose expression is not deterministic.
 func (l *Layout) ListVolatileColumns() []int { return l.volatileColumns }
 

@@ -79,7 +79,7 @@ func (c *Catalog) CheckHealth(ctx context.Context) Health {
 		}
 	}
 	health.RecordsFunctionVersions = c.config.FormatVersion.Get() >= clusterformat.Version4
-	health.RefusedDefinitions = c.GetState().ListRefusedDefinitions(c.config.CheckRollup)
+	health.RefusedDefinitions = c.GetState().ListRefusedDefinitions(c.config.CheckRollup, c.config.DescribeQuery)
 	for _, table := range c.GetState().ListTables() {
 		if table.IsTTLSuspended && table.Definition.TTL != "" {
 			health.SuspendedTables = append(health.SuspendedTables, c.GetState().FormatDisplayName(table.Definition))

@@ -21,7 +21,14 @@ func TestOnlyProvenFormsOfAggregatesAreAccepted(t *testing.T) {
 		{"v SimpleAggregateFunction(groupUniqArrayArray, Array(UInt32))", aggregating, "groupUniqArrayArray(tags) AS v", ""},
 		{"v DateTime", "MergeTree PARTITION BY toDate(v) ORDER BY (k, v)", "min(at) AS v", ""},
 		{"n Nested(a UInt32, b Int32, c String)", plain, "groupArray(micros) AS `n.a`, groupArray(delta) AS `n.b`", ""},
+		{"v UInt64, w UInt64, x Float64, y Float64 DEFAULT 0.0", summing, "count() AS v, 0 AS w, toFloat64(0) AS x", ""},
+		{"v UInt64, w Float64", summing, "CAST(count() AS UInt64) AS v, sum(micros)::Float64 AS w", ""},
+		{"v Int64, w Int64", summing, "ifNull(sum(optional), 0) AS v, coalesce(sum(optional), 0) - count() AS w", ""},
 
+		{"v UInt64, w UInt64", summing, "count() AS v, 1 AS w", "needs an aggregate"},
+		{"v UInt64", summing, "CAST(count() AS UInt32) AS v", "store the aggregates"},
+		{"v Int64", summing, "CAST(sum(price) AS Int64) AS v", "store the aggregates"},
+		{"v Int64", summing, "ifNull(sum(optional), 1) AS v", "store the aggregates"},
 		{"v UInt64", summing, "sumWithOverflow(micros) AS v", "needs sumWithOverflow"},
 		{"v UInt32", plain, "sumWithOverflow(micros) AS v", "use sum"},
 		{"v UInt64", summing, "sum(delta) AS v", "declare it as Int64"},
@@ -65,5 +72,22 @@ func TestStatementsThatNeedCombinedRowsAreRefused(t *testing.T) {
 		"CREATE TABLE t AS log ENGINE = AggregatingMergeTree ORDER BY k":                                     "cannot keep the last value",
 		"CREATE TABLE t (k UInt8, v AggregateFunction(anyLast, UInt8)) ENGINE = SummingMergeTree ORDER BY k": "cannot keep the last value",
 		"ALTER TABLE sums ADD COLUMN status SimpleAggregateFunction(anyLast, String)":                        "cannot keep the last value",
+	})
+}
+
+func TestDefaultsOfTargetHaveOneTimeZone(t *testing.T) {
+	const columns, expected = "(at DateTime, local DateTime('America/New_York'))", "give both the same zone"
+	c := newTestCatalog(t, "CREATE TABLE stored "+columns+" ORDER BY at", "CREATE TABLE input "+columns+" ENGINE = Null",
+		"CREATE TABLE days (at DateTime, day Date DEFAULT toDate(at)) ORDER BY at",
+		"CREATE TABLE tokyo_days (at DateTime('Asia/Tokyo'), day Date MATERIALIZED toDate(at)) ORDER BY at",
+		"CREATE TABLE tokyo_times (at DateTime('Asia/Tokyo')) ORDER BY toDate(at)",
+		"CREATE MATERIALIZED VIEW without_default TO tokyo_times AS SELECT at FROM stored",
+		"CREATE MATERIALIZED VIEW in_utc TO days AS SELECT toTimeZone(local, 'UTC') AS at FROM input",
+		"CREATE MATERIALIZED VIEW with_day TO days AS SELECT local AS at, toDate(local) AS day FROM input")
+	c.checkRefusals(map[string]string{
+		"CREATE MATERIALIZED VIEW v TO tokyo_days AS SELECT at FROM stored":   expected,
+		"CREATE MATERIALIZED VIEW v TO days AS SELECT local AS at FROM input": expected,
+		"ALTER TABLE in_utc MODIFY QUERY SELECT local AS at FROM input":       expected,
+		"ALTER TABLE tokyo_times ADD COLUMN day Date DEFAULT toDate(at)":      expected,
 	})
 }

@@ -98,7 +98,7 @@ func (p *planner) createView(statement *sql.CreateView) error {
 	}
 	target, err := p.defineViewTarget(view, statement, columns)
 	if err == nil {
-		err = checkViewFields(fields, target)
+		err = cmp.Or(checkViewFields(fields, target), checkDefaultZones(fields, source, target))
 	}
 	if err != nil {
 		return err
@@ -206,9 +206,11 @@ func (p *planner) checkDependentViews(altered *schema.Table) error {
 		return p.state.FindTableByUUID(uuid).Definition
 	}
 	for _, view := range slices.Concat(p.state.ListViewsFrom(altered.UUID), p.state.ListViewsTo(altered.UUID)) {
-		fields, err := p.DescribeQuery(view, getDefinition(view.View.SourceUUID))
+		source, target := getDefinition(view.View.SourceUUID), getDefinition(view.View.TargetUUID)
+		fields, err := p.DescribeQuery(view, source)
 		if err == nil {
-			err = checkViewFields(fields, getDefinition(view.View.TargetUUID))
+			zoneError := omitEarlierRefusals(checkDefaultZones(fields, source, target), func() error { return p.state.checkViewZones(view, p.DescribeQuery) })
+			err = cmp.Or(checkViewFields(fields, target), zoneError)
 		}
 		if err != nil {
 			return errcode.New(errcode.IllegalColumn, "the statement would break the materialized view %s: %w", GetName(view), err)

@@ -82,11 +82,10 @@ func (p *planner) checkRollups(altered, previous *schema.Table) error {
 		}
 		view := p.state.FindTableByUUID(rollup.ViewUUID).Definition
 		canFail, err := p.CheckRollup(rollup, source, target)
-		if err != nil { // A RefusedDefinition does not block the statements that leave its cause as it is.
-			if _, previousErr := p.CheckRollup(rollup, previousSource, previousTarget); previousErr != nil && previousErr.Error() == err.Error() {
-				err = nil
-			}
-		}
+		err = omitEarlierRefusals(err, func() error {
+			_, previousErr := p.CheckRollup(rollup, previousSource, previousTarget)
+			return previousErr
+		})
 		if err == nil {
 			err = cmp.Or(p.checkSameViewColumns(view, altered, previous), p.keepDerivedRows(rollup, source, altered, previous, canFail))
 		}
@@ -195,7 +194,7 @@ func (p *planner) modifyViewQuery(name sql.TableName, commands []sql.AlterComman
 	described.Query, view.View = query, &described
 	fields, err := p.DescribeQuery(view, source)
 	if err == nil {
-		err = checkViewFields(fields, target)
+		err = cmp.Or(checkViewFields(fields, target), checkDefaultZones(fields, source, target))
 	}
 	if err != nil {
 		return err

@@ -161,7 +161,7 @@ func (b *binder) analyzeViewSource(table *scopeTable) (*Pipeline, []scopeColumn,
 // completeRows sets the Output of the view's pipeline to the visible columns of target, with their types and defaults.
 func (a *analyzer) completeRows(view relation, target *schema.Table) error {
 	pipeline, table := view.pipeline, &scopeTable{}
-	columns := []scopeColumn{{table: table}}
+	columns, outputs := []scopeColumn{{table: table}}, map[string]string{} // The defaults read columns.
 	// A default can read another, so a column that cannot be computed yet is tried again.
 	for remaining := listVisibleColumns(target); len(remaining) > 0; {
 		var later []schema.Column
@@ -173,10 +173,11 @@ func (a *analyzer) completeRows(view relation, target *schema.Table) error {
 				continue
 			}
 			name, isColumn := a.getColumnName(value)
+			index := slices.Index(view.names, stored.Name)
 			if !isColumn || !a.types[name].Equal(stored.Type) {
 				conversion := newCast(value, stored.Type)
 				// As in ClickHouse, a result of the view saturates, which keeps the order for min and max, and a default wraps.
-				if index := slices.Index(view.names, stored.Name); index >= 0 && cast.CanWrapTime(a.types[pipeline.Output[index]], stored.Type) {
+				if index >= 0 && cast.CanWrapTime(a.types[pipeline.Output[index]], stored.Type) {
 					conversion = sql.NewCall(expr.CastWithSaturation, value, &sql.Literal{Value: stored.Type.String()})
 				}
 				if name, err = a.addCastColumn(pipeline, conversion, stored.Type); err != nil {
@@ -186,6 +187,11 @@ func (a *analyzer) completeRows(view relation, target *schema.Table) error {
 			if name, err = a.resizeNestedArray(name, &stored, view, target); err != nil {
 				return err
 			}
+			outputs[stored.Name] = name
+			// As in ClickHouse, a default reads the time of the view in its zone. ddl refuses the other forms in which zones differ.
+			if index >= 0 && stored.Type.CastKeepsZoneOf(a.types[pipeline.Output[index]]) {
+				name = pipeline.Output[index]
+			}
 			columns = append(columns, scopeColumn{table: table, name: stored.Name, column: name})
 		}
 		if len(later) == len(remaining) {
@@ -193,9 +199,7 @@ func (a *analyzer) completeRows(view relation, target *schema.Table) error {
 		}
 		remaining = later
 	}
-	pipeline.Output = column.MapSlice(listVisibleColumns(target), func(stored schema.Column) string {
-		return columns[slices.IndexFunc(columns, func(c scopeColumn) bool { return c.name == stored.Name })].column
-	})
+	pipeline.Output = column.MapSlice(listVisibleColumns(target), func(stored schema.Column) string { return outputs[stored.Name] })
 	return nil
 }
 

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -113,8 +114,10 @@ func (a *analyzer) isLinear(e sql.Expression, traced combiners) bool {
 		return isLinear[0] && isLinear[1] && !types[0].Nullable
 	case "negate":
 		return isLinear[0]
-	case "toUInt64", "toInt64", "toFloat64":
+	case "toUInt64", "toInt64", "toFloat64", "CAST":
 		return isLinear[0] && canHoldSums(types[1], types[0])
+	case "ifNull", "coalesce":
+		return len(isLinear) == 2 && isLinear[0] && a.isZero(call.Arguments[1]) && canHoldSums(types[1], types[0])
 	case "multiply":
 		return isLinear[0] && listNames(call.Arguments[1]) == nil || isLinear[1] && listNames(call.Arguments[0]) == nil
 	case "divide":
@@ -123,7 +126,26 @@ func (a *analyzer) isLinear(e sql.Expression, traced combiners) bool {
 	return false
 }
 
-// checkBatchIndependence fails unless each column of target has a proven form. traced is the result of traceAggregates.
+// isZero reports whether e is a constant number that changes no sum.
+func (a *analyzer) isZero(e sql.Expression) bool {
+	return a.isTrue(sql.NewCall("equals", e, &sql.Literal{Value: uint64(0)}))
+}
+
+// getsZero reports whether each row of view gives the column c of its target a zero, or the default of its type.
+func (a *analyzer) getsZero(c *schema.Column, view relation) bool {
+	index := slices.Index(view.names, c.Name)
+	if index < 0 {
+		e, err := sql.ParseFormattedExpression(c.Expression)
+		return c.Expression == "" || err == nil && a.isZero(e)
+	}
+	return slices.ContainsFunc(view.pipeline.Steps, func(step Step) bool {
+		return slices.ContainsFunc(step.Compute, func(computed NamedExpression) bool {
+			return computed.Name == view.pipeline.Output[index] && a.isZero(computed.Expression.Expression)
+		})
+	})
+}
+
+// checkBatchIndependence has an error for each column of target that lacks a proven form. traced is the result of traceAggregates.
 func (a *analyzer) checkBatchIndependence(query *sql.Select, view relation, traced combiners, target *schema.Table) error {
 	switch {
 	case slices.ContainsFunc(query.OrderBy, func(item sql.OrderItem) bool { return item.Fill != nil }):
@@ -135,18 +157,19 @@ func (a *analyzer) checkBatchIndependence(query *sql.Select, view relation, trac
 	for index, name := range view.names {
 		stored[name] = traced[view.pipeline.Output[index]]
 	}
+	var refusals []error
 	for _, c := range listVisibleColumns(target) {
 		refusal := findNestedRefusal(&c, view, stored, target)
 		if index := slices.Index(view.names, c.Name); stored[c.Name] != (combiner{}) {
 			refusal = cmp.Or(findAggregateRefusal(stored[c.Name], a.types[view.pipeline.Output[index]], &c, target), refusal)
 		} else if traced != nil {
-			refusal = cmp.Or(findGroupValueRefusal(&c, index >= 0, stored, target), refusal)
+			refusal = cmp.Or(a.findGroupValueRefusal(&c, view, stored, target), refusal)
 		}
 		if refusal != "" {
-			return refuseView("cannot fill column %s: %s", sql.QuoteName(c.Name), refusal)
+			refusals = append(refusals, refuseView("cannot fill column %s: %s", sql.QuoteName(c.Name), refusal))
 		}
 	}
-	return nil
+	return errors.Join(refusals...)
 }
 
 // listInputColumns returns the columns of table that a stored expression reads.
@@ -162,14 +185,13 @@ func listInputColumns(table *schema.Table, text string) (names []string) {
 }
 
 // findGroupValueRefusal takes a column that gets a key, a constant or its default. Each batch repeats that value.
-func findGroupValueRefusal(c *schema.Column, isSelected bool, stored combiners, target *schema.Table) string {
+func (a *analyzer) findGroupValueRefusal(c *schema.Column, view relation, stored combiners, target *schema.Table) string {
 	for _, input := range listInputColumns(target, c.Expression) {
-		if !isSelected && stored[input] != (combiner{}) {
+		if !slices.Contains(view.names, c.Name) && stored[input] != (combiner{}) {
 			return fmt.Sprintf("its default reads the aggregate %s, and %s; declare it as an ALIAS", sql.QuoteName(input), dependsOnBatches)
 		}
 	}
-	isEmpty := !isSelected && (c.Expression == "" || c.Expression == "0")
-	if !isEmpty && target.IsCollapsing() && !slices.Contains(idempotentFunctions, getCollapseFunction(c)) {
+	if target.IsCollapsing() && !slices.Contains(idempotentFunctions, getCollapseFunction(c)) && !a.getsZero(c, view) {
 		return "it needs an aggregate for the summed column, whose total " + dependsOnBatches + "; add it to ORDER BY, or list the columns to sum"
 	}
 	return ""
