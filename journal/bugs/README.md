@@ -101,6 +101,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-409](LOSS-409.md): MODIFY COLUMN made the TTL delete saved rows
 - [LOSS-451](LOSS-451.md): An insert without a token was a duplicate of a salvaged one whose rows were deleted
 - [LOSS-474](LOSS-474.md): RESTORE applied a DELETE that was older than the backup
+- [LOSS-500](LOSS-500.md): A reissued delete removes all rows of a part that lacks its column
+- [LOSS-501](LOSS-501.md): A TTL expires the rows whose former default has failed
 - [LOSS-510](LOSS-510.md): A node with an older catalog dropped a table above the limit
 - [LOSS-522](LOSS-522.md): system.streams showed the offsets of another stream under the name of a view
 
@@ -241,6 +243,9 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-511](WRONG-511.md): Copies from a restored table returned deleted rows
 - [WRONG-520](WRONG-520.md): While builds were mixed, the retry of INSERT ... SELECT with states was stored twice
 - [WRONG-524](WRONG-524.md): A retry doubles a row that has moved to another view with the same target
+- [WRONG-530](WRONG-530.md): A default of a view's target put rows on another day than ClickHouse and v0.4
+- [WRONG-531](WRONG-531.md): An upgrade changes the derived rows of a view that calls a corrected function
+- [WRONG-532](WRONG-532.md): A view's sum of integers wraps before its conversion to Float64
 
 ## Crashes and failed guards
 
@@ -345,6 +350,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-407](HANG-407.md): One insert into a Null table with two views deadlocks with itself
 - [HANG-460](HANG-460.md): A node on an empty disk could not rejoin after both peers were replaced
 - [HANG-472](HANG-472.md): Stalled exports stop the views of Kafka and Null tables
+- [HANG-502](HANG-502.md): With one replica down, a view's target refuses ADD COLUMN and MODIFY TTL
 - [HANG-512](HANG-512.md): The removal of old backups by age stopped backups and deletes
 - [HANG-513](HANG-513.md): A restored table refused all inserts while the status was healthy
 - [HANG-521](HANG-521.md): A clean Kafka election paused a view that had been created while stopped
@@ -411,6 +417,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-473](OTHER-473.md): The retry of a deleted insert was told to store its rows again
 - [OTHER-490](OTHER-490.md): An export did not load after ADD COLUMN of an array with another size
 - [OTHER-523](OTHER-523.md): A retry with states through a Null table could not write a dropped partition again
+- [OTHER-533](OTHER-533.md): Views with a constant 0, a CAST or an ifNull of a sum were refused
+- [OTHER-534](OTHER-534.md): Beside a refused view, an ALTER could add a wrong column, and not drop one
 
 ## Faulty checks
 
