@@ -26,7 +26,7 @@ Both runs under load ended `DEGRADED`, with rejected copies of saved inserts. In
 ## The changed tests
 
 - The queue's tests, the history and the drill are as strict as before, and now require that something was queued.
-- One table of the history had lost its queue: that of the tokens in restored copies.
+- One table of the history had lost its queue: that of the tokens in restored copies. It asks for it again.
 - The history's check of a stopped shard sends only text formats. Its other writers still send all.
 - `dropsAnySize` keeps pending drops in the history, as before. So no history runs the default guard of drops under faults.
 

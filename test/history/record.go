@@ -371,7 +371,7 @@ func (r *recorder) addBatch(batch Batch, partitions []uint32, rowCount int) Batc
 func (r *recorder) completeBatch(batch Batch, fill func(*Batch)) Batch {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	batch.ID, batch.RequestsQueue = uint32(len(r.history.Batches)), slices.Contains(r.queueTables, batch.Table)
+	batch.ID, batch.RequestsQueue = uint32(len(r.history.Batches)), batch.RequestsQueue || slices.Contains(r.queueTables, batch.Table)
 	fill(&batch)
 	r.history.Batches = append(r.history.Batches, batch)
 	return batch

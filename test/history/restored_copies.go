@@ -63,11 +63,11 @@ func (r *runner) checkCopyOfTokens(ctx context.Context, random *rand.Rand, copie
 	name := fmt.Sprint("original_", r.copyCount)
 	table := r.database + "." + name
 	defer r.repeatStatement(ctx, random, Statement{Kind: Definition, Text: "DROP TABLE IF EXISTS " + table})
-	if _, err := r.sendStatement(ctx, chooseItem(random, r.nodes), Statement{Kind: Definition, Table: table, Text: "CREATE TABLE " + table + " " + tableDefinition}); err != nil {
+	if _, err := r.sendStatement(ctx, chooseItem(random, r.nodes), Statement{Kind: Definition, Table: table, Text: "CREATE TABLE " + table + " " + tableDefinition + queueClause}); err != nil {
 		return
 	}
 	request := Read{Table: copied.database + "." + name, FirstBatch: uint32(r.countBatches()), LastBatch: math.MaxUint32, IsSequential: true}
-	stopWriters := r.startBackupWriters(ctx, random, Batch{Table: table, Token: "random"})
+	stopWriters := r.startBackupWriters(ctx, random, Batch{Table: table, Token: "random", RequestsQueue: true})
 	wait.Sleep(ctx, drawDuration(random, time.Second))
 	reader := r.copyTables(ctx, random, copied, func() { stopWriters() }, name)
 	if reader == nil {
