@@ -8,7 +8,7 @@ With a replica down, empty or behind, the checkpoint is written first.
 
 **Option.** Always writing it first would return to the 6 to 30 s of [333 shards](../partial-checkpoint.md), for a case that needs three lost journals.
 
-**Cost.** A shard with a replica down or behind resumes after its checkpoint, as before that change: about 0.4 s later in its measurement with 16 shards. It was not measured again.
+**Cost.** A shard with a replica down or behind resumes after its checkpoint, as before that change: about 0.4 s later in its measurement with 16 shards. [A later check](../check-evidence-and-salvage.md) measured 0.70 to 0.78 s instead of 0.36 s, with 45,000 parts.
 
 **What remains.** If no current journal answers while the checkpoint is partial, the shard waits. If all three are lost for good, `--from-parts`, which that always needs, adopts the files instead of the registry.
 

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
@@ -134,4 +135,27 @@ func TestExpectedFailureSequentialReadIsNotMarkedBesideHeldInsert(t *testing.T) 
 	f, _ := startWithLostPartition(t)
 	f.omitRemainder()
 	f.requireCount(f.Nodes[0], " SETTINGS select_sequential_consistency = 1", 0, false)
+}
+
+// The third replica has the only copy of the lost partition. A void under a running leader starts no forced epoch.
+func TestVoidBesideAbsentReplicaIsMarkedAndDoesNotBlockSalvage(t *testing.T) {
+	t.Parallel()
+	f, batch := startWithBatch(t)
+	running, holder := f.Nodes[:2], f.Nodes[2]
+	holder.Kill()
+	for _, node := range running {
+		require.NoError(t, os.Remove(f.listPartPaths(node, 1)[0]))
+	}
+	f.runRestore(0, "--assume-lost", holder.Name, "--void-missing", "--table", table, "--omit-unproven", "0")
+	clear(f.expected)
+	f.verifyReplicas()
+	f.requireCommand("salvage replay --all", 2, "Replayed: 1 insert") // The code is for the replica that does not answer.
+	f.expected[share{batch, 0}] = true
+	f.verifyReplicas()
+	if !running[0].MustExecuteWithRetries(t, client.Request{Query: countQuery}).Stale {
+		t.Fatalf("the result is not marked, although %s can return the voided rows", holder.Name)
+	}
+	f.startNodes(holder)
+	f.waitForUnmarkedResult()
+	f.requireCount(running[0], "", 1, false)
 }

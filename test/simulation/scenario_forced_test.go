@@ -31,9 +31,11 @@ var forcedScenarios = []scenario{
 	{name: "leaderless-group-has-higher-generation", hasVoters: true, run: runLeaderlessGroupHasHigherGeneration},
 	{name: "generation-number-is-forced-twice", hasVoters: true, run: runGenerationNumberIsForcedTwice},
 	{name: "drop-while-group-has-lost-generation", hasVoters: true, run: runDropWhileGroupHasLostGeneration},
+	{name: "replica-rejoins-idle-group", run: runReplicaRejoinsIdleGroup},
 }
 
 var forcedMutations = []mutation{
+	{"rejoin-is-logged", "replica-rejoins-idle-group", "the log shows only", []edit{{"protocol/replication/leader.go", "g.logRejoinedReplicas()", ""}}},
 	{"two-empty-disks-need-raft-term", "two-empty-disks-and-silent-rollback", adoptsLess, []edit{{
 		"protocol/replication/decide.go", "case e.Image.MayBeRolledBack:", "case false:",
 	}}},
@@ -467,4 +469,22 @@ func (s *script) saveUntilRecordExceeds(n *node, index uint64) {
 		s.saveNew("3")
 		return s.readImage().Records[names[n.replica]].Applied.Index > index
 	})
+}
+
+// No insert follows the return of r1. A leader that is elected without r1 would mark every read if the log did not show that return.
+func runReplicaRejoinsIdleGroup(s *script, r1, r2, r3 *node) {
+	s.saveNew("3")
+	s.waitForSync(r1, r2, r3)
+	r1.crash()
+	s.restartWithDisk(r2, newDisk())
+	s.wipeRegistry("")
+	s.assumeLost(r3, r2, r1)
+	s.waitForSync(r3, r2)
+	r1.start()
+	s.waitForSync(r3, r2, r1)
+	s.runFor(time.Second)
+	state := r3.machine.Manifest()
+	if rejoined := state.ListRejoinedReplicas(state.Progress); !state.HasLoss() || rejoined != manifest.AllReplicas {
+		s.fail("the log shows only the replicas %03b as rejoined since the forced epoch %s", rejoined, state.ForcedIn)
+	}
 }

@@ -1,6 +1,10 @@
 package manifest
 
-import "slices"
+import (
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+)
 
 // A home of a token that has given up rows can call one of them absent, so that another home stores it. A later forced restore must not
 // return those rows unasked. The catalog therefore records a position after each such loss, before the shard answers a lookup.
@@ -27,11 +31,12 @@ func (m *Manifest) GetForcedIndex() uint64 {
 	return 0
 }
 
-// ListRejoinedReplicas returns all replicas but those that the log does not show to have journaled the last forced restore.
-func (m *Manifest) ListRejoinedReplicas() (rejoined ReplicaSet) {
-	forcedIndex := m.GetForcedIndex()
-	for replica, progress := range m.Progress {
-		if progress.Journaled >= forcedIndex {
+// ListRejoinedReplicas returns the replicas that have, according to progress, journaled the last forced epoch start and the last void.
+// Both need --assume-lost for a replica that is down. A void under a running leader starts no epoch.
+func (m *Manifest) ListRejoinedReplicas(progress [topology.ReplicaCount]Progress) (rejoined ReplicaSet) {
+	lossIndex := max(m.GetForcedIndex(), m.VoidedAt)
+	for replica := range progress {
+		if progress[replica].Journaled >= lossIndex {
 			rejoined = rejoined.With(replica)
 		}
 	}

@@ -43,7 +43,17 @@ func (g *Group) mayLackRows() bool {
 			return true
 		}
 	}
-	return g.salvage.hasHeldFiles || g.maySalvageRows()
+	return g.salvage.hasHeldFiles || g.maySalvageRows() || g.manifest.ListRejoinedReplicas(g.leadership.getProgress()) != manifest.AllReplicas
+}
+
+// logRejoinedReplicas writes an empty entry if an idle log does not show that a replica has rejoined since a loss.
+// Later leaders, and the salvage of each replica, know that only from the Progress of the last entry.
+func (g *Group) logRejoinedReplicas() {
+	l, state := g.leadership, g.manifest
+	if state.HasLoss() && !state.IsUncertain && l.proposals.tip.Position == state.Head.Position &&
+		state.ListRejoinedReplicas(l.getProgress())&^state.ListRejoinedReplicas(state.Progress) != 0 {
+		g.propose(&manifest.Entry{}, waiter{})
+	}
 }
 
 // AddSalvageFiles reports files that have entered the salvage directory, by their former names.

@@ -270,6 +270,7 @@ func (g *Group) tickLeader() {
 		if l.tickets.ReleaseOverdue(now) {
 			g.propose(&manifest.Entry{}, waiter{})
 		}
+		g.logRejoinedReplicas()
 		g.planMerges()
 		g.logWindowClock(window.GetMaxLag(g.manifest.WindowSeconds, uint64(l.windowClock.epochValue/time.Second)))
 	}

@@ -142,7 +142,10 @@ func (p *salvagePass) loadDiscards(ctx context.Context, files []*replay.File) er
 	}
 	var required manifest.ReplicaSet
 	if slices.ContainsFunc(files, func(file *replay.File) bool { return file.Evidence != replay.NeverAcknowledged }) {
-		p.Group.RunLocked(func() { required = p.Machine.Manifest().ListRejoinedReplicas() })
+		p.Group.RunLocked(func() {
+			state := p.Machine.Manifest()
+			required = state.ListRejoinedReplicas(state.Progress)
+		})
 	}
 	peerKeys, err := p.fetchPeerKeys(ctx, required)
 	isDiscarded := makeKeySet(list.ShareKeys, list.PeerKeys, peerKeys)
