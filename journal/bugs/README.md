@@ -246,6 +246,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-530](WRONG-530.md): A default of a view's target put rows on another day than ClickHouse and v0.4
 - [WRONG-531](WRONG-531.md): An upgrade changes the derived rows of a view that calls a corrected function
 - [WRONG-532](WRONG-532.md): A view's sum of integers wraps before its conversion to Float64
+- [WRONG-541](WRONG-541.md): Results that lacked voided rows were not marked while their holder was down
+- [WRONG-542](WRONG-542.md): An idle table forgot that a replica had rejoined, and marked complete results
 
 ## Crashes and failed guards
 
@@ -354,6 +356,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-512](HANG-512.md): The removal of old backups by age stopped backups and deletes
 - [HANG-513](HANG-513.md): A restored table refused all inserts while the status was healthy
 - [HANG-521](HANG-521.md): A clean Kafka election paused a view that had been created while stopped
+- [HANG-540](HANG-540.md): After a void, salvage waited for the replica that was assumed lost
 
 ## Other broken promises
 
