@@ -19,6 +19,8 @@ import (
 const (
 	minRegistrationInterval      = time.Second
 	registrationIntervalPerShard = 100 * time.Millisecond
+	// confirmationPollInterval is short, because a process that freezes before its first registration counts as newer than its copy.
+	confirmationPollInterval = 10 * time.Millisecond
 )
 
 // ErrSuperseded is wrapped by the fatal error of a process whose node has a newer one.
@@ -43,7 +45,7 @@ func (h *Host) StartRegistration(hasConfirmedMembers func() bool) {
 	})
 	h.tasks.start(func(ctx context.Context) {
 		for !hasConfirmedMembers() {
-			if !wait.Sleep(ctx, heartbeatInterval) {
+			if !wait.Sleep(ctx, confirmationPollInterval) {
 				return
 			}
 		}

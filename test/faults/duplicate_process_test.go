@@ -12,12 +12,15 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/foundation/diraddress"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/replica/etcdstore"
 )
 
 // writeMovedConfig returns the path of a cluster file in which original has other ports.
@@ -73,6 +76,7 @@ func startWithExits(t *testing.T) (f *fixture, waitForExit func(original *cluste
 	f = startFixture(t, localcluster.Options{OnExit: func(process *localcluster.Process, err error) {
 		exits <- fmt.Sprint(process.Name, ": ", err)
 	}})
+	f.waitForRegistrations()
 	return f, func(original *clustertest.Node) {
 		t.Helper()
 		select {
@@ -83,6 +87,22 @@ func startWithExits(t *testing.T) (f *fixture, waitForExit func(original *cluste
 			t.Fatal("the older process still runs")
 		}
 	}
+}
+
+// waitForRegistrations waits until etcd knows the process of each node. Only then is a second process provably the newer one.
+func (f *fixture) waitForRegistrations() {
+	f.t.Helper()
+	registry, err := f.ConnectRegistry()
+	require.NoError(f.t, err)
+	defer registry.Close()
+	clustertest.WaitUntil(f.t, "every process is registered", func() error {
+		prefix := etcdstore.GetClusterPrefix(f.Config.BuildTopology().GetRegistryName()) + "incarnations/"
+		response, err := registry.Get(f.t.Context(), prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
+		if err == nil && response.Count < int64(len(f.Nodes)) {
+			return fmt.Errorf("%d registrations, expected %d", response.Count, len(f.Nodes))
+		}
+		return err
+	})
 }
 
 // The leader is moved by copying its disk, its old process keeps running, and at first only one peer has the new address.
