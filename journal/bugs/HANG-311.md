@@ -8,3 +8,6 @@ The log of an idle table never reached that index, so each void got "the missing
 **Fix.** `discardQueued` lowers that index, as it does those of merges and DDL. It costs nothing.
 
 **Tests.** The scenario `void-after-withdrawn-dequeue` with its mutation, and the seed in `TestRegressionQueueSchedules`.
+
+The first script of that scenario failed with 6 of 50 seeds, without a fault of the product. With five, a follower won an election after the outage. With one, the outage ended before the append had timed out, so nothing was withdrawn.
+The script holds the campaigns of the followers, and waits until the insert fails.

@@ -15,3 +15,5 @@ of its whole range. The record of the insert stayed live, so its retry was ackno
 **Left.** A void of an earlier release has not recorded whether its survivor had a gap. It did report the missing rows as lost. A retry of such an insert with its token stays a duplicate for the deduplication window.
 
 **Tests.** The scenarios `abandoned-merge-lacks-insert` and `extracted-file-lacks-insert`, each with a mutation. The second fails only without both rules, because this one also covers extracted files.
+
+This rule also covers `abandoned-merge-within-lost-part`, so that scenario fails only without both it and `overlapsTombstone`. The latter is not redundant: `voided-merge-within-lost-part` needs it without a forced restore.

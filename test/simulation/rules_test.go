@@ -486,8 +486,11 @@ var mutations = []mutation{
 	{"salvage-longer-merge", "last-copy-has-expired-rows", lacksSavedBlock, []edit{{
 		"protocol/inventory/reconcile.go", "&& r.spansTTLDrop(part) &&", "&& false &&",
 	}}},
-	{"partly-dropped-file-is-no-survivor", "abandoned-merge-within-lost-part", foreignSurvivor, []edit{{
+	{"partly-dropped-file-is-no-survivor", "voided-merge-within-lost-part", foreignSurvivor, []edit{{
 		"protocol/inventory/losses.go", " || overlapsTombstone(partition, file)", "",
+	}}},
+	{"abandoned-merge-is-no-survivor", "abandoned-merge-within-lost-part", foreignSurvivor, []edit{{
+		"protocol/inventory/losses.go", " || overlapsTombstone(partition, file) || mayLackInsert(state, file)", "",
 	}}},
 	{"dropped-file-is-no-survivor", "expired-file-is-listed-for-void", foreignSurvivor, []edit{
 		{"protocol/inventory/losses.go", "; isDropped {", "; isDropped && false {"},

@@ -169,17 +169,22 @@ func runVoidAfterWithdrawnDequeue(s *script, r1, r2, r3 *node) {
 	s.waitForSync(r1, r2, r3)
 	s.holdDeliveries()
 	queuedKey := r1.listPartFiles()[0].records[0].key
+	campaignsOfR2, campaignsOfR3 := s.holdCampaigns(r2), s.holdCampaigns(r3) // A new leader has no index of a withdrawn entry.
 	for _, n := range s.nodes {
 		s.registry.downUntil[n.replica] = s.now + time.Hour
 	}
-	s.startAttempt(s.createInsertInto("2")) // Its entry occupies the writer, so the others stay in the process.
+	waitForAttempt := s.startAttempt(s.createInsertInto("2")) // Its entry occupies the writer, so the others stay in the process.
 	s.runFor(deliveryTime)
 	for range 2 {
 		r1.submit(&replication.Request{Dequeue: dequeue}, ignoreReply)
 	}
-	s.waitFor("the registry is unreachable", func() bool { return !r1.acceptsWrites() })
+	if waitForAttempt() { // The timeout of its append withdraws the entries. r1 can refuse writes earlier.
+		s.fail("an insert was saved during the outage of the registry")
+	}
 	clear(s.registry.downUntil[:])
 	s.waitForLeader(r1)
+	campaignsOfR2.release()
+	campaignsOfR3.release()
 	s.waitForSync(r1, r2, r3)
 	destroyRows(queuedKey, r1, r2, r3)
 	s.voidMissing()

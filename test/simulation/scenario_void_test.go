@@ -12,6 +12,7 @@ var voidScenarios = []scenario{
 	{name: "last-copy-is-abandoned-merge", run: runLastCopyIsAbandonedMerge},
 	{name: "last-copy-has-expired-rows", run: runLastCopyHasExpiredRows},
 	{name: "abandoned-merge-within-lost-part", destroysRows: true, run: runAbandonedMergeWithinLostPart},
+	{name: "voided-merge-within-lost-part", destroysRows: true, run: runVoidedMergeWithinLostPart},
 	{name: "abandoned-merge-lacks-insert", destroysRows: true, run: func(s *script, r1, r2, r3 *node) { runAbandonedMergeLacksInsert(s, r1, r2, r3, false) }},
 	{name: "extracted-file-lacks-insert", destroysRows: true, run: func(s *script, r1, r2, r3 *node) { runAbandonedMergeLacksInsert(s, r1, r2, r3, true) }},
 	{name: "void-of-pending-merge", destroysRows: true, run: runVoidOfPendingMerge},
@@ -104,11 +105,45 @@ func runAbandonedMergeWithinLostPart(s *script, r1, r2, r3 *node) {
 	s.loseFiles(r3)
 	s.saveNew("1")
 	s.saveNew("1")
+	voidPartAroundFile(s, r1, r2, r3, first, abandoned)
+}
+
+// Only r3 executes a merge of three inserts. The void of a wider merge makes them separate parts again, and the second
+// one expires. No restore is forced, so only the tombstone shows that the file of r3 is no source of the lost part.
+func runVoidedMergeWithinLostPart(s *script, r1, r2, r3 *node) {
+	first := s.saveNew("1")
+	s.saveExpired("1")
+	s.saveNew("1")
+	lastMergedIndex := r1.machine.GetStatus().LastIndex
+	s.saveNew("1") // No other entry lies between the inserts. Its index would be voided, and no merge spans a void.
+	s.saveNew("1")
+	lost := s.saveNew("1")
+	s.waitForSync(r1, r2, r3)
+	merges := s.holdMatching(func(next step) bool { return next.kind == mergeStep && next.replica != r3.replica })
+	s.waitFor("a merge is logged", func() bool {
+		return s.call(&replication.Request{Optimize: new(""), OptimizeThrough: lastMergedIndex}).HasEffect
+	})
+	s.waitForMerges(r3)
+	merged := r3.listPartFiles()[0]
+	mergesOfR3 := s.holdSteps(mergeStep, r3)
+	s.loseFiles(r3)
+	s.waitForSync(r1, r2, r3)
+	s.mergeParts()
+	s.voidRows(lost)
+	s.call(s.planTTLDrop(r1))
+	merges.release()
+	mergesOfR3.release()
+	voidPartAroundFile(s, r1, r2, r3, first, merged)
+}
+
+// voidPartAroundFile merges the parts, destroys the result, and voids it after file has returned to r3. Salvage must
+// recover first from file.
+func voidPartAroundFile(s *script, r1, r2, r3 *node, first *insert, file namedFile) {
 	s.waitForSync(r1, r2, r3)
 	s.mergeParts()
 	s.waitForMerges(r1, r2, r3)
 	destroyRows(first.getKey(0, 0), r1, r2, r3)
-	s.returnFiles(r3, abandoned)
+	s.returnFiles(r3, file)
 	s.waitFor("r3 is caught up", func() bool { return r3.machine.GetStatus().IsCaughtUp })
 	s.voidMissing()
 	s.waitForSync(r1, r2, r3)
