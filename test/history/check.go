@@ -321,7 +321,7 @@ func (c *checker) checkInsertReply(insert *Insert) {
 	if insert.IsQueued && !c.history.Batches[insert.Batch].RequestsQueue {
 		c.reportBatch(QueueIsRequested, insert.Batch, "it was queued")
 	}
-	isAmbiguous := insert.isAmbiguousRepeat() && c.canHaveUncertainAge(insert)
+	isAmbiguous := insert.isAmbiguousRepeat() && c.canHaveUncertainAge(insert) && (insert.Code != errcode.BadArguments || c.canBeIncomplete(insert))
 	if !isAmbiguous && (!hasDefect || insert.Code != errcode.IncorrectData) {
 		c.checkErrorCode(insert.Operation, fmt.Sprintf("insert of batch %d", insert.Batch))
 	}

@@ -28,14 +28,18 @@ func (c *checker) canBeStale(read *Read) bool {
 }
 
 // clearSalvageMarks returns the history without those stale marks that only a forced restore explains. Such a read can lack the rows
-// that were given up, and must keep every other promise of an unmarked one.
+// that were given up, and must keep every other promise of an unmarked one. waitForUnmarkedReads checks that the marks end.
 func (c *checker) clearSalvageMarks() *History {
 	cleared := *c.history
 	cleared.Reads = slices.Clone(cleared.Reads)
 	for index := range cleared.Reads {
 		read := &cleared.Reads[index]
-		followsFlag := slices.ContainsFunc(cleared.ForcedRestores, func(restore ForcedRestore) bool { return restore.Start < read.End }) ||
-			slices.ContainsFunc(cleared.DataLossFaults, func(fault DataLossFault) bool { return fault.Kind != NoLoss && fault.Start < read.End })
+		precedesRead := func(restore ForcedRestore) bool {
+			return restore.Start < read.End && (restore.Shard == 0 || read.Shard == 0 || read.Shard == restore.Shard)
+		}
+		followsFlag := slices.ContainsFunc(cleared.ForcedRestores, precedesRead) || slices.ContainsFunc(cleared.DataLossFaults, func(fault DataLossFault) bool {
+			return fault.Kind != NoLoss && precedesRead(ForcedRestore{Interval{fault.CommandTime, fault.End}, fault.Shard})
+		})
 		read.IsStale = read.IsStale && (!followsFlag || read.IsSequential || c.canBeStale(read))
 	}
 	return &cleared

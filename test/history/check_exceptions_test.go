@@ -48,6 +48,11 @@ func (e *example) addLoss(fault DataLossFault, partitions ...int) *Read {
 	return e.addInsertAtRisk(fault, Succeeded, partitions...)
 }
 
+func (e *example) addIncompleteRepeat() {
+	repeat := e.addInsert(Refused)
+	repeat.Code, repeat.Message = errcode.BadArguments, "the table has only some partitions of an equal insert"
+}
+
 func (e *example) addMissingBackup(damagedNode string) {
 	load := Statement{Operation: e.createOperation(Unknown, errcode.NoSuchDataPart), Kind: LoadBackup, Table: "t"}
 	load.Node = "s1r1"
@@ -124,6 +129,20 @@ func TestCheckLimitsEachException(t *testing.T) {
 		{"stale before an outage", StaleNeedsOutage, func(e *example) { e.addRead().IsStale = true; e.addStaleRead() }},
 		{"stale after an outage", StaleNeedsOutage, func(e *example) { e.addStaleRead(); e.now += staleReadDelay; e.addRead().IsStale = true }},
 		{"stale before a flag", StaleNeedsOutage, func(e *example) { e.addRead().IsStale = true; e.addIdleFault(lostHolder) }},
+		{"stale before the command of a disaster", StaleNeedsOutage, func(e *example) {
+			e.addDataLossFault(lostHolder, func() { e.addRead().IsStale = true }, func() {})
+		}},
+		{"stale after a flag in another shard", StaleNeedsOutage, func(e *example) {
+			e.addIdleFault(lostHolder)
+			e.ForcedRestores = []ForcedRestore{{Interval{0, 1}, 1}}
+			read := e.addRead()
+			read.IsStale, read.Shard = true, 2
+		}},
+		{"incomplete although no partition was given up", ErrorsAreRetryable, func(e *example) {
+			e.addInsert(Succeeded)
+			e.addIdleFault(lostHolder)
+			e.addIncompleteRepeat()
+		}},
 		{"marked after a flag, and lacks a later insert", SavedIsPresent, func(e *example) {
 			e.addIdleFault(lostHolder)
 			e.addInsert(Succeeded)
@@ -153,6 +172,7 @@ func TestCheckAcceptsDocumentedLoss(t *testing.T) {
 		"expiry undone by a fork":           func(e *example) { e.addExpiringInsert(0); e.addRead(0); e.addIdleFault(lostHolder); e.addRead(0, 1) },
 		"check of the registry reused":      func(e *example) { e.addStaleRead(); e.now += time.Second; e.addRead().IsStale = true },
 		"marked after a flag":               func(e *example) { e.addLoss(lostHolder); e.addRead().IsStale = true },
+		"incomplete after a void":           func(e *example) { e.addLoss(buildVoid(AssumeLost, 5, 5), 0); e.addIncompleteRepeat(); e.addRead(0) },
 		"backup lost with its disk":         func(e *example) { e.addMissingBackup("s1r1") },
 	})
 }

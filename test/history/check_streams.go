@@ -18,7 +18,7 @@ func checkStreams(history *History) (violations []Violation) {
 	for _, answer := range history.StreamAnswers {
 		answers[answer.Stream] = append(answers[answer.Stream], answer)
 		isOverlap := answer.Code == errcode.DuplicateDataPart && answer.Sent != OffsetRange{} ||
-			answer.Code == errcode.BadArguments && answer.Consumed != OffsetRange{} && countVoidedRows(history, streamTableName, answer.End) > 0 ||
+			isVoidedBatchRefusal(history, answer) ||
 			answer.IsInPartialBatch && slices.ContainsFunc(history.DataLossFaults, func(fault DataLossFault) bool { return fault.Kind != NoLoss && fault.Start < answer.End })
 		if answer.Code != 0 && answer.Code != errcode.NetworkError && !answer.HasRetryableStatus && !isOverlap {
 			report(ErrorsAreRetryable, "offsets %v of stream %d: %s", answer.Sent, answer.Stream, answer.Operation)
@@ -55,6 +55,14 @@ func checkStreams(history *History) (violations []Violation) {
 		report(ReportIsTrue, "the streams lack %d records, and %d were voided", absentCount, voidedCount)
 	}
 	return violations
+}
+
+// isVoidedBatchRefusal reports whether refusal answers the repeat of a batch that can have been saved, and have lost rows to a void.
+func isVoidedBatchRefusal(history *History, refusal StreamAnswer) bool {
+	return refusal.Code == errcode.BadArguments && refusal.Consumed != OffsetRange{} && countVoidedRows(history, streamTableName, refusal.End) > 0 &&
+		slices.ContainsFunc(history.StreamAnswers, func(earlier StreamAnswer) bool {
+			return earlier.Stream == refusal.Stream && earlier.Sent == refusal.Sent && earlier.Outcome != Refused && earlier.Start < refusal.End
+		})
 }
 
 // countVoidedRows returns the rows of a table that an operator can have given up before end. The offsets of a stream stay consumed.

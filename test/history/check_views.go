@@ -31,8 +31,25 @@ func checkGrowth(history *History) []Violation {
 
 // isForgottenBatchRefusal reports whether the source has refused rows that are dropped or expire, after --from-parts. That promises nothing.
 func isForgottenBatchRefusal(history *History, insert ViewInsert) bool {
-	return insert.Code == errcode.BadArguments && strings.Contains(insert.Message, "`restore --from-parts` has lost the record") && insert.Batch%3 != 0 &&
-		slices.ContainsFunc(history.DataLossFaults, func(fault DataLossFault) bool { return fault.Kind == FromParts && fault.Start < insert.End })
+	isDropped, isExpired := insert.Batch%3 == 1, insert.Batch%3 == 2 // See viewSourceDefinition.
+	return insert.Code == errcode.BadArguments && strings.Contains(insert.Message, "`restore --from-parts` has lost the record") &&
+		slices.ContainsFunc(history.DataLossFaults, func(fault DataLossFault) bool {
+			return fault.Kind == FromParts && fault.CommandTime < insert.End && (isExpired || isDropped && canLastDropPrecede(history, fault, insert.Start))
+		})
+}
+
+// canLastDropPrecede reports whether the source has had a drop, and the last one before end can precede the restore of fault.
+func canLastDropPrecede(history *History, fault DataLossFault, end time.Duration) (hasEarlierDrop bool) {
+	for _, drop := range history.Statements {
+		switch {
+		case !strings.HasSuffix(drop.Text, viewSourceDrop):
+		case drop.Start < fault.End:
+			hasEarlierDrop = hasEarlierDrop || drop.Outcome != Refused
+		case drop.Outcome == Succeeded && drop.End < end:
+			return false
+		}
+	}
+	return hasEarlierDrop
 }
 
 // checkCountedBatches reports under promise each read that doubles a row, or lacks rows of more saved batches than were voided before its end.

@@ -1,6 +1,11 @@
 package history
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+)
 
 func TestCheckViewsFindsEachViolation(t *testing.T) {
 	inserts := []ViewInsert{
@@ -50,6 +55,37 @@ func TestVoidExcusesOnlyAbsentRowsOfLaterReads(t *testing.T) {
 		history.GrowthReads = []ViewRead{test.read}
 		if violations := checkGrowth(&history); len(violations) != test.expectedCount {
 			t.Errorf("%+v has the violations %v, expected %d", test.read, violations, test.expectedCount)
+		}
+	}
+}
+
+func TestForgottenRowsNeedExpiryOrDropBeforeLossOfJournals(t *testing.T) {
+	const permanentBatch, droppedBatch, expiringBatch = 3, 4, 5
+	for name, test := range map[string]struct {
+		batch        uint64
+		refusalStart time.Duration
+		dropStarts   []time.Duration
+		isAccepted   bool
+	}{
+		"expired":            {expiringBatch, 50, nil, true},
+		"before the command": {expiringBatch, 15, nil, false},
+		"permanent":          {permanentBatch, 50, []time.Duration{5}, false},
+		"dropped":            {droppedBatch, 50, []time.Duration{5, 60}, true},
+		"never dropped":      {droppedBatch, 50, nil, false},
+		"dropped again":      {droppedBatch, 50, []time.Duration{5, 40}, false},
+	} {
+		refusal := Operation{Start: test.refusalStart, End: test.refusalStart + 1, Outcome: Refused, Code: errcode.BadArguments,
+			Message: "`restore --from-parts` has lost the record"}
+		history := History{
+			ViewInserts:    []ViewInsert{{refusal, test.batch}},
+			DataLossFaults: []DataLossFault{{Kind: FromParts, Start: 10, CommandTime: 20, End: 30}},
+		}
+		for _, start := range test.dropStarts {
+			drop := Statement{Operation: Operation{Start: start, End: start + 1, Outcome: Succeeded}, Text: "ALTER TABLE d." + viewSourceDrop}
+			history.Statements = append(history.Statements, drop)
+		}
+		if violations := checkViews(&history); (violations == nil) != test.isAccepted {
+			t.Errorf("%s: violations %v, expected acceptance: %t", name, violations, test.isAccepted)
 		}
 	}
 }

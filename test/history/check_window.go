@@ -13,6 +13,13 @@ func (o Operation) isAmbiguousRepeat() bool {
 		o.Code == errcode.BadArguments && strings.Contains(o.Message, "only some partitions of an equal insert")
 }
 
+// canBeIncomplete reports whether the table can have only some partitions of the batch of insert. --from-parts forgets drops and expiries.
+func (c *checker) canBeIncomplete(insert *Insert) bool {
+	batch := c.history.Batches[insert.Batch]
+	return len(batch.Fragments) > 1 && (!batch.isPermanent() ||
+		slices.ContainsFunc(batch.Fragments, func(fragment Fragment) bool { return c.canBePartial(&Read{Operation: insert.Operation}, fragment) }))
+}
+
 // canHaveUncertainAge reports whether the batch of insert has no token, and --assume-lost or a loss of journals in its shard lies between
 // an earlier attempt and the reply. No other fault may leave its age open, because a run is far shorter than the window.
 func (c *checker) canHaveUncertainAge(insert *Insert) bool {

@@ -134,6 +134,22 @@ func (d *activeDataLossFault) readBatches(ctx context.Context) {
 	})
 }
 
+// waitForUnmarkedReads resolves the held inserts until the shard, whose replicas have all rejoined, marks no result as stale.
+func (d *activeDataLossFault) waitForUnmarkedReads(ctx context.Context) error {
+	return d.runner.waitUntil(ctx, func() error {
+		if err := d.resolveHeldInserts(ctx); err != nil {
+			return err
+		}
+		return d.runner.visitReplicas(d.targets[:1], func(target *node, source *table) error {
+			read := d.runner.sendRead(ctx, target, Read{Table: source.name, FirstBatch: d.firstBatch, LastBatch: math.MaxUint32, Shard: target.Shard})
+			if read.IsStale {
+				return fmt.Errorf("the result stays marked although no insert is held: %s", describeRead(&read))
+			}
+			return read.getError()
+		})
+	})
+}
+
 // recoverUnderFaults damages no further disk, because rows can be on only one.
 func (d *activeDataLossFault) recoverUnderFaults(ctx context.Context) error {
 	d.sparesDisks = true
@@ -144,7 +160,7 @@ func (d *activeDataLossFault) recoverUnderFaults(ctx context.Context) error {
 		return err
 	}
 	defer d.startSupervisor(ctx)()
-	if err := d.resolveHeldInserts(ctx); err != nil {
+	if err := d.waitForUnmarkedReads(ctx); err != nil {
 		return err
 	}
 	d.recordTime(&d.record.End)

@@ -21,7 +21,8 @@ const (
 		TTL toDateTime(if(partition_key < 4, 4000000000, 1000000000))`
 	viewTargetDefinition = `(batch_id UInt64, row_count UInt64, total UInt64, distinct_values AggregateFunction(uniqExact, UInt64))
 		ENGINE = ReplicatedSummingMergeTree PARTITION BY batch_id % 2 ORDER BY batch_id`
-	viewQuery = "SELECT batch_id, count() AS row_count, sum(value) AS total, uniqExactState(value) AS distinct_values FROM %s GROUP BY batch_id"
+	viewSourceDrop = viewSourceName + " DROP PARTITION 2, DROP PARTITION 3"
+	viewQuery      = "SELECT batch_id, count() AS row_count, sum(value) AS total, uniqExactState(value) AS distinct_values FROM %s GROUP BY batch_id"
 	// projectionDefinition answers the reads of a permanent table that verify no added column.
 	projectionDefinition = "fragments (SELECT batch_id, partition_key, count(), countIf(payload != toString(value)), sum(value) GROUP BY batch_id, partition_key)"
 )
@@ -133,7 +134,7 @@ func (r *runner) readRecentViewBatches(ctx context.Context, random *rand.Rand) {
 }
 
 func (r *runner) dropViewPartitions(ctx context.Context, target *node) error {
-	text := "ALTER TABLE " + r.database + "." + viewSourceName + " DROP PARTITION 2, DROP PARTITION 3"
+	text := "ALTER TABLE " + r.database + "." + viewSourceDrop
 	_, err := r.sendStatement(ctx, target, Statement{Kind: Definition, Text: text})
 	return err
 }
