@@ -11,4 +11,4 @@ A late commit counts as a new insert, so its record followed the delete. An equa
 
 **Left.** A record that an earlier release has written in this way counts until its deduplication window ends.
 
-**Tests.** The scenario `late-commit-follows-delete` with its mutation, and the seed in `TestRegressionDeleteSchedule`.
+**Tests.** The scenario `late-commit-follows-delete` with its mutation. The seed in `TestRegressionDeleteSchedule` no longer reaches the rule.
