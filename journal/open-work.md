@@ -6,16 +6,19 @@
 
 | Fault or doubt | Evidence |
 | --- | --- |
-| **Two schedules fail:** deleted rows stay on two replicas after two forced catalogs, and a shard stays read-only. A third showed a loss, which is fixed for extracted files. **`FindLosses` may have the same fault for merged ones.** | [Seeds 3400151550, 3400550670 and 3401141772](check-final.md#the-frozen-code) |
+| **Sequential reads lack the rows of a running salvage, unmarked.** After a second `--from-parts` on a grown table that is a whole shard, and a history with that disaster fails. | [WRONG-202](bugs/WRONG-202.md), [WRONG-206](bugs/WRONG-206.md) |
+| Of the losses and wrong answers that the manual describes, some are only partly fixed, and some have had no attempt. LOSS-204 has a fix that nobody has built. | [The table](documented-losses.md) |
+| One row that matches a restored delete fails its whole insert with code 36, until an operator decides. | [Restored deletes](restored-deletes.md), [their check](check-backups.md) |
+| The resume after a wipe takes twice as long with a replica down (0.7 s against 0.36 s for 45,000 parts). The figure for 120 machines predates that. | [LOSS-207](bugs/LOSS-207.md) |
+| No history runs the default guard of drops, and none accepts a drop beside a dead shard without lifting it. | [LOSS-310](bugs/LOSS-310.md) |
+| Each check of the fixes ends with leads that nobody has tried. | [Stored expressions](check-stored-expressions.md), [rollups](check-proven-rollups.md), [backups](check-backups.md), [inputs](check-queue-and-inputs.md), [salvage](check-evidence-and-salvage.md), [allowances](check-schedules-and-allowances.md) |
+| A `read-write` user can consume the offsets of a Kafka view with `insert_stream`, and a memory limit may count as a bad message. A bucket with Object Lock may refuse every `BACKUP`. | By reading; not tried |
 | **1,000 queries a second stop the drain of 40 eight-core shards**, despite the refusal of queries under overload. The drill's live inserts also queue without a bound. | [The run](time-tables.md#40-shards-of-eight-core-machines) |
-| The queue acknowledges a token that is reused for other values, and keeps those rows as rejected. 76083bc refuses it, and the external checker fails at random on that. | [Seed 3200402](check-final.md) |
 | An omitted `Date32` is 1970-01-01, where ClickHouse often has 1900-01-01. Old parts compute it when read, so a fix needs a version for each column. | [Formats](../docs/formats.md) |
-| After `ADD COLUMN`, a retry that overtakes its queued copy can fill the new column. `--keep-unproven` can double a moved token. | [The decisions](queue-order-and-forced-restores.md) |
-| After a `DELETE`, `RESTORE` refuses a view that took inserts during its backup. That is common for a live rollup. | [Backups](backups.md) |
 | [DDL starves](bugs/TEST-19.md) on slow disks or cores, so long histories need a tmpfs. Three on a shared disk were stopped without a verdict. `CHECK TABLE` once returned 0 there, which was not reproduced. | Seed 2803002 |
 | Overload can refuse the queries that DDL and archives run, with code 202. Cached aggregate states do not notice a part that is damaged later. | [Dashboards](dashboards.md) |
 | The simulator never abandons a growth, and its random schedules run no periodic review of held files. The discovery above 48 shards has only unit tests. | [Schedules](check-schedules.md), [connections](connection-cost.md) |
-| No history had S3, `POPULATE`, `replace-node`, or the new features during the upgrade. `BACKUP` has not run against AWS, HTTPS or NFS, nor Kafka against a real broker. | [The final check](check-final.md) |
+| No history had S3, `POPULATE` or `replace-node`. `BACKUP` has not run against AWS, HTTPS or NFS, nor Kafka against a real broker. | [The final check](check-final.md) |
 
 ## Targets
 
@@ -40,6 +43,7 @@
 - The simulator's oracle has allowances for streams, which have been reviewed [once](check-deletes-and-reports.md) and [again](check-schedules.md). **`hasTwoOldDisks` is new, and wider than its seed 3300632330 needs.**
   It also accepts ambiguity and paused streams after deletes, and a loss in a forced epoch that read a partial registry. One rare coverage requirement is gone.
 - The catalog's forced schedules end with a further fork, which disables one check in about 7% of them. Its `migration` scenario accepts the committed copy if the newest one's only holder stays down.
-- The history check accepts a queued conflict that is kept as rejected, code 36 for a retry into the source of a view, and code 647 for a backup after a disaster. Its bounds of voided rows cover all shards.
+- The history check accepts a queued conflict in a table with `insert_queue = 1`, code 36 for a retry into the source of a view, and code 647 for a backup after a disaster. Its bounds of voided rows cover all shards.
+- The history check accepts a stale mark after a forced restore, and two refusals with code 36. [A second reader](check-schedules-and-allowances.md) has narrowed them, and found two still too wide.
 - `listShardIDs` in `test/ingest` allows stale reads. The drill only warns of an `ALTER` that is pending in a shard.
 - `TestFromPartsKeepsOneCopyOfReloadedRows` waits for one rename, and `TestReplacePartition/interruption` repeats its statement. A second reader found both as strict as before.
