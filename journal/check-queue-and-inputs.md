@@ -10,7 +10,7 @@ A model that wrote none of the code read the changes since v0.4, and tested them
 | [HANG-521](bugs/HANG-521.md) | A clean election follows the creation of a stopped Kafka view. | Fixed, except in the first seconds |
 | [LOSS-522](bugs/LOSS-522.md) | A stream is sent to the view of a second `Null` table. | Fixed |
 | [OTHER-523](bugs/OTHER-523.md) | A retry with states passes a `Null` table after a drop. | Fixed |
-| [WRONG-524](bugs/WRONG-524.md) | Changed queries move a row between two views of one target. | Open |
+| [WRONG-524](bugs/WRONG-524.md) | Changed queries move a row between two views of one target. | Fixed |
 
 ## What held
 
@@ -32,7 +32,7 @@ Both runs under load ended `DEGRADED`, with rejected copies of saved inserts. In
 
 ## Leads
 
-- A view that takes a dropped view's name for another `Null` table takes its tokens and streams, as documented. If the first `Null` table then gets a new view, its retries are stored again. That was seen once.
+- A view that takes a dropped view's name for another `Null` table takes its tokens and streams, as documented. If the first `Null` table then gets a new view, its retries are stored again. That was seen once, and is fixed as [WRONG-570](bugs/WRONG-570.md).
 - Retries with `SimpleAggregateFunction(groupUniqArrayArray)`, `quantileTDigest` or a sampled `quantile` still get code 117.
 - By reading: a broker that was rebuilt from a compacted log can lack the epoch of a lagging view, which would pause it.
 - By reading: `ListOffsets` names no leader epoch, so an election just after retention can be stored as a truncation.

@@ -15,12 +15,13 @@ A record has two hashes, and matches on either.
 | The old hash, and the client's values or bytes | It matches the records of v0.4 in one step, but needs three hashes to cover both a map and `ADD COLUMN`. |
 | **The client's values and bytes, as for a stored table** | Chosen. A conflict is tried again with the old hash, and that is written until finalization. |
 
-Three things then no longer follow from the hashes:
+Four things then no longer follow from the hashes:
 
 - **Which row is in which partition**, because the query can change. A view always stores an assignment hash. Salvage therefore holds such an insert after a drop in any partition where it would otherwise ask only about its own.
 - **Whether a view without a record had no rows, or has failed**, if the retry is unreadable after `ADD COLUMN`. The digest of the bytes also covers the set of views with rows, so the
   records that are found prove that none is missing. Committing one view last, as a witness, would have doubled the latency.
 - **Whether equal bytes are read as the same rows.** A positional retry completes the absent views only if its values match too.
+- **Which row is in which view of one target.** Such views store a hash of their queries ([WRONG-524](bugs/WRONG-524.md)).
 
 **Wrong guess: only a table from before format 5 needs the old hash.** A stored flag first saved its cost in newer tables, but `ATTACH BACKUP` can bring old records into any.
 The old hash ignores the order of the rows, so it is now computed from the buffered ones, only after a conflict or before they spill.

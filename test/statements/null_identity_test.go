@@ -51,6 +51,7 @@ func TestNullTableHasOrdinaryIdentity(t *testing.T) {
 	for database, test := range map[string]func(nullFixture){
 		"maps": testRetryWithOtherMapOrder, "added": testRetryAfterAddColumn, "misaligned": testMisalignedRetryCompletesNothing,
 		"modified": testRetryAfterModifyQuery, "renamed": testRetryAfterViewsAreCreatedAgain, "streams": testStreamsOfNullTables,
+		"moved": testRetryAfterRowMovesToOtherView, "siblings": testRetryOfSiblingViewsAfterAddColumn, "reused": testViewNameIsReusedForOtherNullTable,
 	} {
 		t.Run(database, func(t *testing.T) {
 			f := nullFixture{t, node, database}
@@ -167,14 +168,81 @@ func testStreamsOfNullTables(f nullFixture) {
 	f.requireResult("SELECT table, next_offset FROM system.streams WHERE database = '$' AND name = 'partition-0' AND table LIKE 'bids%' ORDER BY table", "bids 20, bids_view 12")
 }
 
-// WRONG-524: each view counts the token once, so the row is stored by both.
-func TestExpectedFailureRetryDoublesRowThatMovesToOtherView(t *testing.T) {
+func (f nullFixture) createSiblingViews() {
+	f.runStatements("CREATE TABLE $.input (id UInt8) ENGINE = Null", "CREATE TABLE $.events (id UInt8) PARTITION BY id ORDER BY id",
+		"CREATE MATERIALIZED VIEW $.low TO $.events AS SELECT id FROM $.input WHERE id < 5", "CREATE MATERIALIZED VIEW $.high TO $.events AS SELECT id FROM $.input WHERE id >= 5")
+}
+
+// WRONG-524. A dropped partition stands for a view whose commit has failed.
+func testRetryAfterRowMovesToOtherView(f nullFixture) {
+	const selectRows, changedText = "SELECT id FROM $.events ORDER BY id", "have changed since"
+	const insertSelect = "INSERT INTO $.input SETTINGS insert_deduplication_token = 'selected' SELECT 40"
+	f.createSiblingViews()
+	batches := map[string]string{"moved": "7\n", "split": "8\n20\n", "complete": "1\n9\n", "unmoved": "30\n", "incomplete": "2\n6\n"}
+	for token, data := range batches {
+		f.requireInsert("$.input", "CSV", token, data)
+	}
+	f.requireRefusal("$.input", "CSV", "moved", "17\n", "other values")
+	f.runStatements(insertSelect, "ALTER TABLE $.events DROP PARTITION 9", "ALTER TABLE $.events DROP PARTITION 8")
+	f.requireInsert("$.input", "CSV", "split", batches["split"])
+	f.requireInsert("$.input", "JSONEachRow", "complete", `{"id":1} {"id":9}`)
+	f.runStatements("ALTER TABLE $.events DROP PARTITION 6",
+		"ALTER TABLE $.high MODIFY QUERY SELECT id FROM $.input WHERE id >= 10", "ALTER TABLE $.low MODIFY QUERY SELECT id FROM $.input WHERE id < 10")
+	for _, token := range []string{"moved", "split", "incomplete"} {
+		f.requireRefusal("$.input", "CSV", token, batches[token], changedText)
+	}
+	for _, token := range []string{"complete", "unmoved"} {
+		f.requireInsert("$.input", "CSV", token, batches[token])
+	}
+	f.runStatements(insertSelect)
+	f.requireResult(selectRows, "1, 2, 7, 8, 9, 20, 30, 40")
+
+	// The target has one view when the insert is saved, and two at the retry.
+	f.runStatements("DROP VIEW $.low")
+	f.requireInsert("$.input", "CSV", "single", "50\n")
+	f.runStatements("ALTER TABLE $.high MODIFY QUERY SELECT id FROM $.input WHERE id >= 60",
+		"CREATE MATERIALIZED VIEW $.low TO $.events AS SELECT id FROM $.input WHERE id < 60")
+	f.requireRefusal("$.input", "CSV", "single", "50\n", changedText)
+	f.requireResult("SELECT count() FROM $.events WHERE id = 50", "1")
+}
+
+func testRetryOfSiblingViewsAfterAddColumn(f nullFixture) {
+	f.createSiblingViews()
+	f.requireInsert("$.input", "CSV", "positional", "7\n")
+	f.requireInsert("$.input", "JSONEachRow", "named", `{"id":1,"cost":3}`)
+	f.runStatements("ALTER TABLE $.input ADD COLUMN cost UInt8")
+	f.requireInsert("$.input", "CSV", "positional", "7\n")
+	f.requireInsert("$.input", "JSONEachRow", "named", `{"id":1,"cost":3}`)
+	f.requireRefusal("$.input", "CSV", "positional", "8\n", "row 1")
+	f.requireResult("SELECT id FROM $.events ORDER BY id", "1, 7")
+}
+
+// WRONG-570.
+func testViewNameIsReusedForOtherNullTable(f nullFixture) {
+	createView := func(name, source string) string {
+		return fmt.Sprintf("CREATE MATERIALIZED VIEW $.%s TO $.events AS SELECT '%s' AS source, id FROM $.%[2]s", name, source)
+	}
+	f.runStatements("CREATE TABLE $.events (source String, id UInt8) ORDER BY id", "CREATE TABLE $.clicks (id UInt8) ENGINE = Null",
+		"CREATE TABLE $.shows AS $.clicks ENGINE = Null", createView("reused", "clicks"))
+	f.requireInsert("$.clicks", "CSV", "batch", "1\n")
+	f.runStatements("DROP VIEW $.reused", createView("reused", "shows"), createView("clicks_view", "clicks"))
+	f.requireInsert("$.clicks", "CSV", "batch", "1\n")
+	f.requireInsert("$.shows", "CSV", "batch", "1\n")
+	f.requireResult("SELECT source FROM $.events ORDER BY source", "clicks, shows")
+
+	// A Null table that replaces a dropped one has its tokens.
+	f.runStatements("DROP VIEW $.reused", "DROP TABLE $.shows", "CREATE TABLE $.impressions AS $.clicks ENGINE = Null", createView("reused", "impressions"))
+	f.requireInsert("$.impressions", "CSV", "batch", "1\n")
+	f.requireResult("SELECT source FROM $.events ORDER BY source", "clicks, shows")
+}
+
+// WRONG-571: no lookup finds the token of a dropped view that no other has replaced.
+func TestExpectedFailureRetryDoublesRowOfDroppedView(t *testing.T) {
 	t.Parallel()
 	f := nullFixture{t, clustertest.Start(t, localcluster.Options{}).Nodes[0], "default"}
-	f.runStatements("CREATE TABLE $.input (id UInt8) ENGINE = Null", "CREATE TABLE $.events (id UInt8) ORDER BY id",
-		"CREATE MATERIALIZED VIEW $.low TO $.events AS SELECT id FROM $.input WHERE id < 5", "CREATE MATERIALIZED VIEW $.high TO $.events AS SELECT id FROM $.input WHERE id >= 5")
+	f.createSiblingViews()
 	f.requireInsert("$.input", "CSV", "batch", "7\n")
-	f.runStatements("ALTER TABLE $.high MODIFY QUERY SELECT id FROM $.input WHERE id >= 10", "ALTER TABLE $.low MODIFY QUERY SELECT id FROM $.input WHERE id < 10")
+	f.runStatements("DROP VIEW $.high", "ALTER TABLE $.low MODIFY QUERY SELECT id FROM $.input")
 	f.requireInsert("$.input", "CSV", "batch", "7\n")
 	f.requireResult("SELECT id FROM $.events", "7, 7")
 }

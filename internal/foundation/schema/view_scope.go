@@ -6,6 +6,7 @@ import "slices"
 // keeps it, so that it outlasts the view and both names.
 type ViewScope struct {
 	// ViewName and SourceName are the last qualified names of the view and its Null table. They only select the scope.
+	// ViewName is empty once a view of another Null table has taken that name.
 	ViewName   string `json:"view_name"`
 	SourceName string `json:"source_name"`
 	// QueryHash tells apart the dropped views of one Null table.

@@ -25,7 +25,7 @@ import (
 // beginDerived completes Begin for an insert with Options.Source.
 func (i *Insert) beginDerived() {
 	source := i.options.Source
-	source.derived = append(source.derived, i)
+	source.derived, i.targetUUID = append(source.derived, i), i.table.UUID
 	if i.input.Kind != identity.Random {
 		i.derivedAssignment = insertid.NewDerivedAssignment(&i.input, &source.input)
 	}
@@ -67,7 +67,7 @@ func (i *Insert) adoptIdentity(sourceIdentity insertid.Identity) insertid.Identi
 	}
 	sourceIdentity.BlockID = identity.MakeTokenID(i.input.GetToken())
 	sourceIdentity.RoutingID = sourceIdentity.BlockID
-	return sourceIdentity
+	return sourceIdentity.BindQueries(i.hashSiblingQueries())
 }
 
 // tryDerivedIdentities calls attempt with the identities of a derived insert, which have one block ID. The first without a conflict decides.

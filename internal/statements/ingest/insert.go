@@ -51,6 +51,8 @@ type Options struct {
 	Sink Sink
 	// Source, if not nil, is the insert whose Sink supplies the rows. It needs IsUnordered, and the same kind of identity.
 	Source *Insert
+	// ViewQuery is the query that makes those rows.
+	ViewQuery string
 	// Origin is set if another node has received and relayed the insert.
 	Origin *Origin
 	// ResolveAgain resolves the statement's table name in a confirmed catalog, after cause has suggested that it has changed.
@@ -95,6 +97,8 @@ type Insert struct {
 	sourceIdentity insertid.Identity
 	// derivedAssignment is set for an insert with a Source and without a random identity.
 	derivedAssignment *insertid.DerivedAssignment
+	// targetUUID is that of table, for an insert with a Source. Its siblings read it concurrently, so it never changes.
+	targetUUID string
 
 	admission  *Admission
 	partitions []*partitionRows

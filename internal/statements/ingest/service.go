@@ -8,6 +8,7 @@
 //	relay.go      hands the undecoded input of a backfill to a replica of its shard, which runs the other stages
 //	rows.go       converts, completes and hashes each batch, and splits it by partition
 //	sink.go       passes the rows of a Null table to its views, whose inserts derived.go gives the same identity
+//	siblings.go   refuses a retry after a change of the views that share a target
 //	spill.go      writes sorted runs to disk if the rows do not fit in memory
 //	commit.go     selects the identity, from package insertid for a token and from package contentid for content
 //	queue.go      saves an insert with a token in another shard while bypass.go finds its home down or slow

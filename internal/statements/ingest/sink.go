@@ -89,12 +89,14 @@ func (i *Insert) CheckDerivedTokens(ctx context.Context) []error {
 	if isIncomplete && i.input.CanMisalignRetry() && slices.ContainsFunc(results, insertid.HasRows) {
 		results = lookUpAll(i.derived, func(derived *Insert) error { return derived.lookUpToken(ctx, i.sourceIdentity.OmitInput()) })
 	}
-	for index, err := range results {
-		if !errors.Is(err, shard.ErrTokenConflict) && !errcode.IsRetryable(err) {
-			results[index] = nil
+	return wait.RunAll(len(results)+1, len(results), func(index int) error {
+		if err := results[index]; errors.Is(err, shard.ErrTokenConflict) || errcode.IsRetryable(err) {
+			return err
+		} else if !insertid.HasRows(err) {
+			return nil
 		}
-	}
-	return results
+		return i.derived[index].checkSiblingQueries(ctx, results)
+	})
 }
 
 // findDerivedInput is findInput for an insert with a sink. Its rows are unknown, so it returns nil only if the views that have the

@@ -127,6 +127,7 @@ func (s *viewSink) addView(view *schema.Table, options ingest.Options) error {
 		options.Stream.Name = scope.StreamPrefix + options.Stream.Name
 	}
 	options.Source, options.AllowsMaterialized, options.IsUnordered, options.SourceQuery = s.source, false, true, ""
+	options.ViewQuery = view.View.Query
 	insert, err := s.input.BeginViewInsert(s.ctx, view, transform, options)
 	if err != nil {
 		transform.Release()

@@ -63,6 +63,18 @@ func (p *planner) recordViewScopes(target *schema.Table) {
 	}
 }
 
+// releaseViewName removes the name of added from a scope in dropped whose Null table is another one, and still exists. That table keeps
+// the scope for its next view.
+func (p *planner) releaseViewName(dropped []schema.ViewScope, added schema.ViewScope) {
+	for index, scope := range dropped {
+		if scope.ViewName == added.ViewName && scope.SourceName != added.SourceName && slices.ContainsFunc(p.state.ListTables(), func(table *Table) bool {
+			return table.Definition.Engine == schema.NullEngine && GetName(table.Definition).String() == scope.SourceName
+		}) {
+			dropped[index].ViewName = ""
+		}
+	}
+}
+
 // addViewScope gives a new view the scope of the dropped one that it replaces, or else a new one. The change owns target.
 func (p *planner) addViewScope(view, source, target *schema.Table) {
 	if p.FormatVersion.Get() < clusterformat.Version5 {
@@ -70,6 +82,7 @@ func (p *planner) addViewScope(view, source, target *schema.Table) {
 	}
 	dropped, used := p.listViewScopes(target)
 	added := schema.ViewScope{ViewName: GetName(view).String(), SourceName: GetName(source).String(), QueryHash: hashViewQuery(view)}
+	p.releaseViewName(dropped, added)
 	hasSource := func(scope schema.ViewScope) bool { return scope.SourceName == added.SourceName }
 	all := slices.Concat(used, dropped)
 	replacedIndex := findReplacedScope(dropped, added)

@@ -1,6 +1,7 @@
 package insertid
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -13,9 +14,35 @@ import (
 // BindTokens returns the identity whose input matches only an attempt that had rows for exactly the views with these tokens. The records
 // of those views then prove, without the rows, that no other view lacks any. The result is stored, so it must never change.
 func (i Identity) BindTokens(tokens []string) Identity {
-	if i.Keys.InputDigest != (schema.Digest{}) {
-		i.Keys.InputDigest = ComputeDigest(fmt.Sprintf("%q", slices.Sorted(slices.Values(tokens))), i.Keys.InputDigest[:])
+	digest := cmp.Or(i.Keys.InputDigest, i.Keys.ValueDigest) // An insert without a digest of its bytes has only values.
+	i.Keys.InputDigest = ComputeDigest(fmt.Sprintf("%q", slices.Sorted(slices.Values(tokens))), digest[:])
+	return i
+}
+
+// HashQueries takes the token and the query of each view with one target, in any order. The result is stored, so it must never change.
+func HashQueries(views [][2]string) schema.ContentHash {
+	views = slices.SortedFunc(slices.Values(views), func(a, b [2]string) int { return cmp.Compare(a[0], b[0]) })
+	return schema.ContentHash(ComputeDigest(fmt.Sprintf("%q", views), nil))
+}
+
+// BindQueries returns the identity with a nonzero queriesHash, from HashQueries, in place of the hash of its input. Under the same queries,
+// the digests alone then decide a match. Under others, the hash of the values must be equal too.
+func (i Identity) BindQueries(queriesHash schema.ContentHash) Identity {
+	if queriesHash != (schema.ContentHash{}) {
+		i.ContentHash = i.ContentHash.JoinInputHash(queriesHash)
 	}
+	return i
+}
+
+// RequireSameQueries returns the identity that, after BindQueries, matches only an attempt with the same queriesHash.
+func (i Identity) RequireSameQueries() Identity {
+	i.ContentHash, i.IsPositional = schema.ContentHash{}, false // IsPositional would compare the hash of the values.
+	return i
+}
+
+// RequireSameTokens returns the identity that matches only an attempt with the same argument of BindTokens.
+func (i Identity) RequireSameTokens() Identity {
+	i.Keys.ValueDigest = ComputeDigest("", nil) // No insert has these values.
 	return i
 }
 
