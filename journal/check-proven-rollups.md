@@ -24,7 +24,7 @@ The second fault needs a key of hours and the days of `Asia/Kolkata`. `TestShort
 
 | Case | Judgment |
 | --- | --- |
-| A signed sum into `UInt64`, as `sum(dateDiff(...))`, and `maxIf` of a `DateTime64` or a float | v0.4 accepted them. The refusals are sound and name a form that works, but `MODIFY COLUMN` cannot make the column an `Int64`. |
+| A signed sum into `UInt64`, as `sum(dateDiff(...))`, and `maxIf` of a `DateTime64` or a float | v0.4 accepted them. The refusals are sound and name a form that works, but `MODIFY COLUMN` cannot make the column an `Int64`. So that refusal also names `sum(toUInt64(value))`, which `MODIFY QUERY` accepts. |
 | `count()` into `UInt32`; a sum into `Decimal(18, 4)`; `sum(a) - sum(b)` of decimals | Common in ClickHouse, and refused by both releases |
 | `count()` or `max` over the rows of a plain `MergeTree` that an aggregating view fills | It depends on the batches, as in ClickHouse. |
 | `quantileExactMergeState` without a level | It keeps the level of the state, where ClickHouse takes the median. |

@@ -12,6 +12,6 @@ and a column without a zone, and the exact cast of [WRONG-300](WRONG-300.md) end
 
 **Cost.** A default that reads such a column without depending on its zone is refused too. `status` plans the views of each table with a default.
 
-**Left.** The check of [rows that are sent again](../../docs/backups.md#rows-that-are-sent-again) computes a target's defaults in the column's zone.
+See also [WRONG-560](WRONG-560.md).
 
 **Tests.** `TestDefaultsOfTargetHaveOneTimeZone`, `TestShortcutsChangeNoAnswer`, `TestRefusedDefinitionsKeepTheirRowsAndAreReported`.

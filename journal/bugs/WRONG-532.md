@@ -9,6 +9,7 @@ unless the read fails. A conversion to a float, as in `sum(x) / 1000`, makes the
 | --- | --- |
 | Refuse the conversion | It would refuse `sum(cost_micros) / 1000000`. |
 | Fail the archive | It could never finish. |
-| A second sum, of floats, that counts the wraps | Exact, but it adds a state to each such view, and changes the cached states. Not tried. |
+| A second sum, of floats, that counts the wraps | Exact, but the cache of a view is compiled from its source alone, which lacks the types of the target. Either every view with a 64-bit sum gets that state, or those into `Float64` lose their cache. Not built. |
+| Sum floats instead | The same problem with the cache, and it rounds the present totals between 2^53 and 2^63 differently. |
 
 **Test.** `TestExpectedFailureViewSumWrapsBeforeConversionToFloat`.

@@ -37,6 +37,7 @@ func TestRefusedDefinitionsKeepTheirRowsAndAreReported(t *testing.T) {
 		"CREATE TABLE utc (at DateTime('UTC'), day Date DEFAULT toDate(at)) ORDER BY at", "CREATE MATERIALIZED VIEW utc_view TO utc AS SELECT at FROM events",
 		"CREATE TABLE bills (total UInt64, net UInt64 DEFAULT total + 1, gross UInt64 DEFAULT total + 2) ORDER BY ()",
 		"CREATE MATERIALIZED VIEW bills_view TO bills AS SELECT count() AS total FROM events",
+		"CREATE MATERIALIZED VIEW durations (total UInt64) ENGINE = SummingMergeTree ORDER BY () AS SELECT sum(dateDiff('second', at, at + id)) AS total FROM events",
 		"CREATE TABLE orders (id UInt8, status SimpleAggregateFunction(anyLast, String)) ENGINE = AggregatingMergeTree ORDER BY id",
 		"CREATE TABLE versions (id UInt8, version UInt8) ENGINE = ReplacingMergeTree(version) ORDER BY id", "INSERT INTO versions VALUES (1, 1), (1, 2)",
 		"CREATE MATERIALIZED VIEW populated ENGINE = MergeTree ORDER BY id POPULATE AS SELECT id FROM versions", "INSERT INTO orders VALUES (1, 'billed')",
@@ -49,6 +50,7 @@ func TestRefusedDefinitionsKeepTheirRowsAndAreReported(t *testing.T) {
 			"SELECT * FROM nested ORDER BY id":                      "1\t[1,2]\t[3,0]\n2\t[4,0]\t[5,6]",
 			"SELECT DISTINCT day FROM days":                         "2027-03-01",
 			"SELECT DISTINCT day FROM utc":                          "2027-03-02",
+			"SELECT sum(total) FROM durations":                      "3",
 			"SELECT status FROM orders FINAL":                       "billed",
 			"SELECT count() FROM populated":                         "2",
 		} {
@@ -67,7 +69,7 @@ func TestRefusedDefinitionsKeepTheirRowsAndAreReported(t *testing.T) {
 	execute("TRUNCATE TABLE events", "ALTER TABLE events ADD COLUMN note String", "ALTER TABLE users ADD COLUMN note String", "ALTER TABLE orders ADD COLUMN note String")
 	requireRows()
 	require.Contains(t, readStatus(), "default.users_view MODIFY QUERY", "minOrNullIf", "default.nested_view MODIFY QUERY", "default.orders", "argMax", "default.populated",
-		"default.utc_view MODIFY QUERY", "default.bills_view MODIFY QUERY")
+		"default.utc_view MODIFY QUERY", "default.bills_view MODIFY QUERY", "default.durations MODIFY QUERY", "sum(toUInt64(value))")
 
 	// An ALTER can remove one of several causes, but not add one.
 	_, err := node.ExecuteWithRetries(t, client.Request{Query: "ALTER TABLE bills ADD COLUMN tax UInt64 DEFAULT total + 3"})
@@ -76,28 +78,11 @@ func TestRefusedDefinitionsKeepTheirRowsAndAreReported(t *testing.T) {
 		"ALTER TABLE utc_view MODIFY QUERY SELECT toTimeZone(at, 'UTC') AS at FROM events")
 
 	execute("ALTER TABLE users_view MODIFY QUERY SELECT id, count() AS cost, minOrNullIf(at, id > 0) AS first FROM events GROUP BY id",
+		"ALTER TABLE durations MODIFY QUERY SELECT sum(toUInt64(dateDiff('second', at, at + id))) AS total FROM events",
 		"ALTER TABLE nested_view MODIFY QUERY "+selectNested)
 	requireRows()
 	execute("DROP TABLE orders", "DROP VIEW populated")
 	if status := readStatus(); strings.Contains(status, "an earlier release has accepted") {
 		t.Errorf("the status after the repairs: %s", status)
 	}
-}
-
-// WRONG-531: a view of a stored table derives its rows with the current function version, also for the defaults of its target.
-func TestExpectedFailureUpgradeChangesDerivedRows(t *testing.T) {
-	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Options{Binary: clustertest.GetVersion4Binary(t)})
-	execute := func(statement string) string {
-		return cluster.Nodes[0].MustExecuteWithRetries(t, client.Request{Query: statement}).Text()
-	}
-	execute("CREATE TABLE events (text String) ORDER BY ()")
-	execute("CREATE MATERIALIZED VIEW times (text String, at DateTime64(3) DEFAULT JSONExtract(text, 'DateTime64(3)')) ENGINE = MergeTree ORDER BY () AS SELECT text FROM events")
-	execute("INSERT INTO events VALUES ('90.0')")
-	require.Contains(t, execute("SELECT at FROM times"), "00:00:00.090")
-	for _, node := range cluster.Nodes {
-		node.Command[0] = clustertest.GetBinary(t)
-		require.NoError(t, node.Restart(t.Context()))
-	}
-	require.Contains(t, execute("SELECT at FROM times"), "00:01:30.000")
 }

@@ -28,6 +28,26 @@ func (t *Table) GetPartitionFunctionVersion() int {
 	return max(t.PartitionFunctionVersion, FunctionVersion2)
 }
 
+// GetKeyFunctionVersion returns the function version of the expressions of the sort key, or of PartitionBy if that has none.
+func (t *Table) GetKeyFunctionVersion() int {
+	for _, c := range t.Columns {
+		if c.Hidden {
+			return c.GetInsertFunctionVersion()
+		}
+	}
+	return t.GetPartitionFunctionVersion()
+}
+
+// GetFunctionVersion returns the function version of Query.
+func (r Rollup) GetFunctionVersion() int { return max(r.FunctionVersion, FunctionVersion4) }
+
+// SetFunctionVersion records version, except for version 4, whose nodes would stop at the field.
+func (r *Rollup) SetFunctionVersion(version int) {
+	if version > FunctionVersion4 {
+		r.FunctionVersion = version
+	}
+}
+
 // GetTTLFunctionVersion returns the function version of TTL.
 func (t *Table) GetTTLFunctionVersion() int { return max(t.TTLFunctionVersion, FunctionVersion2) }
 

@@ -24,6 +24,8 @@ type Rollup struct {
 	SourceName     string `json:"source_name"`
 	TargetUUID     string `json:"target_uuid"`
 	Query          string `json:"query"`
+	// FunctionVersion is that of Query, or 0 for version 4.
+	FunctionVersion int `json:"function_version,omitempty"`
 	// CanFail says that a row can make Query fail, so that each insert must run it first. Only the copy of the source has it.
 	CanFail bool `json:"can_fail,omitempty"`
 	// These are versions of the source. FirstVersion is that of the view's creation, or 0 with POPULATE.

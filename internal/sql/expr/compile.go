@@ -70,8 +70,8 @@ type FunctionInfo = function.Info
 // ListFunctions returns the scalar functions, sorted by name.
 func ListFunctions() []FunctionInfo { return function.List() }
 
-// IsFunction reports whether name is a scalar function.
-func IsFunction(name string) bool { return function.Exists(name) }
+// IsFunction reports whether name is a scalar function, or a result of QualifyByVersion for one.
+func IsFunction(name string) bool { return function.Exists(strings.TrimSuffix(name, version4Suffix)) }
 
 // Compile compiles one expression. An identifier matches an input by its dotted name.
 func Compile(expression sql.Expression, inputs []column.Field, options Options) (*Program, error) {

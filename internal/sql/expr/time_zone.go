@@ -5,6 +5,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/expr/graph"
@@ -54,7 +55,12 @@ func (c *compiler) buildCall(call *sql.Function) *graph.Node {
 	}
 	outerZone, previousUseCount := c.builder.DefaultZone, c.builder.DefaultZoneUseCount
 	c.builder.DefaultZone = zoneName
+	outerVersion := c.builder.Version
+	if strings.HasSuffix(call.Name, version4Suffix) {
+		c.builder.Version = schema.FunctionVersion4
+	}
 	result := c.builder.Call(name, arguments...)
+	c.builder.Version = outerVersion
 	if c.builder.DefaultZone = outerZone; c.probe != nil && !hasZone && c.builder.DefaultZoneUseCount != previousUseCount {
 		c.probe.isDependent[call] = true
 	}

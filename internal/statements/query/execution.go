@@ -32,6 +32,8 @@ type session struct {
 	// CanRestart says that the coordinator starts the statement again if a node lacks memory. MemoryRestartCount is how often it has.
 	CanRestart         bool
 	MemoryRestartCount int
+	// FunctionVersion is that of the coordinator's queries. 81409328 ignores it, and sends none.
+	FunctionVersion int
 }
 
 // execution is one statement on its coordinator. It implements plan.Host.
@@ -70,6 +72,8 @@ const maximumSharedTextBytes = 1 << 10
 
 func newSession(request Request) session {
 	return session{
+		FunctionVersion: schema.CurrentFunctionVersion,
+
 		CanRestart: true,
 		Settings:   request.Settings, Database: cmp.Or(request.Database, "default"), User: request.User, IsAdmin: request.IsAdmin,
 		Now: time.Now().Round(0), QueryID: request.QueryID, QueryText: request.QueryText[:min(len(request.QueryText), maximumSharedTextBytes)],
@@ -89,6 +93,9 @@ func (e *Executor) newExecution(ctx context.Context, s session, cancel context.C
 func (e *Executor) newEnvironment(ctx context.Context, s *session, memory *operator.Memory) *operator.Environment {
 	threadCount := cmp.Or(min(s.Settings.MaxThreads, 4*cores.Count()), cores.Count())
 	options := expr.Options{Now: s.Now, Database: s.Database, User: s.User, HostName: e.config.NodeName}
+	if s.FunctionVersion == 0 { // The plan of 81409328 does not name the version of a view's calls.
+		options.FunctionVersion, options.IsQueryExpression = schema.FunctionVersion4, true
+	}
 	return operator.NewEnvironment(ctx, threadCount, memory, options)
 }
 

@@ -38,12 +38,22 @@ func DeriveRows(ctx context.Context, source, target *schema.Table, rollup schema
 		return err
 	}
 	return runRollup(ctx, source, rollup, rows, func(fields []column.Field, output *column.Block) (err error) {
-		supplied := make([]column.Vector, len(target.Columns))
+		supplied, withViewZones := make([]column.Vector, len(target.Columns)), *target
+		withViewZones.Columns = slices.Clone(target.Columns)
+		hasOtherZone := false
 		for index, c := range target.Columns {
 			if fieldIndex := slices.IndexFunc(fields, func(field column.Field) bool { return field.Name == c.Name }); fieldIndex >= 0 {
 				if supplied[index], err = cast.ConvertInserted(output.Vectors[fieldIndex], fields[fieldIndex].Type, c.Type); err != nil {
 					return err
 				}
+				if t := fields[fieldIndex].Type; c.Type.CastKeepsZoneOf(t) && !c.Type.Equal(t) {
+					withViewZones.Columns[index].Type, hasOtherZone = t, true
+				}
+			}
+		}
+		if hasOtherZone { // As in the derived rows, a default reads a time in the zone of the view's result.
+			if supplied, err = completeVisibleColumns(&withViewZones, supplied, output.RowCount); err != nil {
+				return err
 			}
 		}
 		derived, err := targetLayout.Complete(supplied, nil, output.RowCount, nil)
@@ -54,8 +64,26 @@ func DeriveRows(ctx context.Context, source, target *schema.Table, rollup schema
 	})
 }
 
+// completeVisibleColumns returns supplied with the defaults of the visible columns of table.
+func completeVisibleColumns(table *schema.Table, supplied []column.Vector, rowCount int) ([]column.Vector, error) {
+	tableLayout, err := layout.Compile(table)
+	if err != nil {
+		return nil, err
+	}
+	completed, err := tableLayout.Complete(supplied, nil, rowCount, nil)
+	if err != nil {
+		return nil, err
+	}
+	for index, c := range table.Columns {
+		if c.Hidden {
+			completed.Vectors[index] = nil
+		}
+	}
+	return completed.Vectors, nil
+}
+
 func runRollup(ctx context.Context, source *schema.Table, rollup schema.Rollup, rows *column.Block, visit func([]column.Field, *column.Block) error) error {
-	view := &schema.Table{Database: source.Database, View: &schema.View{Query: rollup.Query}}
+	view := &schema.Table{Database: source.Database, View: &schema.View{Query: rollup.Query, FunctionVersion: rollup.GetFunctionVersion()}}
 	transform, err := NewTransform(ctx, view, source, operator.NewMemory(nil, "a materialized view", checkLimitBytes))
 	if err == nil {
 		input := &column.Block{RowCount: rows.RowCount, Vectors: column.MapSlice(transform.InputFields, func(field column.Field) column.Vector {

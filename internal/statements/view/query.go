@@ -59,7 +59,7 @@ func Analyze(ctx context.Context, view, source *schema.Table, memory *operator.M
 			return nil, nil, err
 		}
 	}
-	expressionOptions := expr.Options{Database: view.Database, FunctionVersion: view.View.FunctionVersion}
+	expressionOptions := expr.Options{Database: view.Database, FunctionVersion: view.View.FunctionVersion, IsQueryExpression: !source.IsInput()}
 	h := &host{Environment: operator.NewEnvironment(ctx, 1, memory, expressionOptions), source: ddl.AddVirtualColumns(source)}
 	var statement *plan.Statement
 	err = operator.CatchPanic(func() (err error) {

@@ -141,7 +141,7 @@ func (b *Builder) call(name string, arguments ...*Node) *Node {
 
 // memoize returns the result of build, which is called once for each label and operands.
 func (b *Builder) memoize(label string, operands []*Node, build func() *Node) *Node {
-	key := append([]byte(label), 0)
+	key := append([]byte(label), 0, byte(b.Version))
 	for _, operand := range operands {
 		id, ok := b.nodeIDs[operand]
 		if !ok {

@@ -39,6 +39,7 @@ func (p *planner) defineStoredSourceView(view *schema.Table, statement *sql.Crea
 		ViewUUID: view.UUID, ViewName: GetName(view).String(), Query: view.View.Query,
 		SourceUUID: source.UUID, SourceDatabase: source.Database, SourceName: source.Name, TargetUUID: target.UUID,
 	}
+	rollup.SetFunctionVersion(view.View.FunctionVersion)
 	if statement.Populate {
 		rollup.PopulateVersion = source.Version
 	} else {
@@ -192,6 +193,9 @@ func (p *planner) modifyViewQuery(name sql.TableName, commands []sql.AlterComman
 		return errcode.New(errcode.NotImplemented, "MODIFY QUERY is supported only for a view that keeps reading the same table")
 	}
 	described.Query, view.View = query, &described
+	if !source.IsInput() { // An archive stores the rows of the earlier query first.
+		described.FunctionVersion = schema.GetStoredFunctionVersion(p.FormatVersion.Get())
+	}
 	fields, err := p.DescribeQuery(view, source)
 	if err == nil {
 		err = cmp.Or(checkViewFields(fields, target), checkDefaultZones(fields, source, target))
@@ -214,6 +218,7 @@ func (p *planner) modifyViewQuery(name sql.TableName, commands []sql.AlterComman
 	canFail := false
 	p.changeRollup(view, func(changed *schema.Table, index int) {
 		changed.Rollups[index].Query = query
+		changed.Rollups[index].SetFunctionVersion(described.FunctionVersion)
 		canFail, err = p.CheckRollup(changed.Rollups[index], source, target)
 		changed.Rollups[index].CanFail = canFail && changed.UUID == source.UUID
 	})

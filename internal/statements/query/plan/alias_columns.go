@@ -75,7 +75,7 @@ func (c *aliasColumns) findValue(e sql.Expression) sql.Expression {
 
 // expandAliasColumn returns the expression of an alias with its declared type.
 func (b *binder) expandAliasColumn(found scopeColumn) (sql.Expression, error) {
-	value, err := b.bindStoredExpression(found.alias.Expression, found.table.columns)
+	value, err := b.bindStoredExpression(found.alias.Expression, b.functionVersion, found.table.columns)
 	if err != nil {
 		return nil, err
 	}

@@ -85,13 +85,15 @@ type analyzer struct {
 	lookupCount   int      // Of the calls that read a dictionary.
 	resolvedUUIDs []string // Of each reference to a table or a named query.
 	timeZone      string   // See applyTimeZone.
+	// functionVersion is that of the expression that is being bound.
+	functionVersion int
 }
 
 func newAnalyzer(ctx context.Context, host Host, options Options, reservation expr.Reservation) *analyzer {
 	return &analyzer{
 		ctx: ctx, host: host, options: options,
 		types: map[string]*column.Type{}, constants: map[string]bool{}, nodes: newNodeTable(), parameters: map[string]bound{},
-		constantColumns: map[string]bool{}, scalarTuples: map[sql.Expression]bool{},
+		constantColumns: map[string]bool{}, scalarTuples: map[sql.Expression]bool{}, functionVersion: schema.CurrentFunctionVersion,
 		timeZone: options.Settings.GetTimeZone(), reservation: reservation, database: host.GetExpressionOptions().Database, dictionaries: map[sql.TableName]*dictionary{},
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/aggregate"
+	"lodestone.example/lodestone.git/internal/sql/expr"
 )
 
 // scopeColumn is a column that the FROM clause makes visible.
@@ -337,6 +338,7 @@ func (b *binder) bindCall(call *sql.Function) (bound, error) {
 		resolved.Name = "grouping"
 	}
 	resolved.Parameters, resolved.Arguments = listValues(parameters), listValues(arguments)
+	resolved.Name = expr.QualifyByVersion(resolved, b.functionVersion)
 	value, err := b.internCall(resolved)
 	label := &sql.Function{Name: call.Name, Parameters: listLabels(parameters), Arguments: listLabels(arguments), IsShorthand: call.IsShorthand}
 	if label.Distinct = call.Distinct && !call.IsShorthand; call.Distinct && call.IsShorthand || isGroupingCall(call) {

@@ -23,8 +23,16 @@ type collapse struct {
 	functions map[string]string
 }
 
+// setFunctionVersion makes the analyzer bind calls with version until restore is called.
+func (a *analyzer) setFunctionVersion(version int) (restore func()) {
+	previous := a.functionVersion
+	a.functionVersion = version
+	return func() { a.functionVersion = previous }
+}
+
 // bindStoredExpression resolves an expression of a table's definition. columns are those of the table.
-func (a *analyzer) bindStoredExpression(text string, columns []scopeColumn) (sql.Expression, error) {
+func (a *analyzer) bindStoredExpression(text string, functionVersion int, columns []scopeColumn) (sql.Expression, error) {
+	defer a.setFunctionVersion(functionVersion)()
 	e, err := sql.ParseFormattedExpression(text)
 	if err != nil {
 		return nil, err
@@ -132,7 +140,8 @@ func (a *analyzer) addCollapseKeys(pipeline *Pipeline, table *schema.Table, colu
 	}
 	var computed []sql.Expression
 	for _, text := range texts {
-		key, err := a.bindStoredExpression(text, columns)
+		// Both keys have the version of the statement that created the table.
+		key, err := a.bindStoredExpression(text, table.GetKeyFunctionVersion(), columns)
 		if err != nil {
 			return nil, err
 		}

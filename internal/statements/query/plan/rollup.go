@@ -62,7 +62,7 @@ func (a *analyzer) selectSlice(branch *Pipeline, target *schema.Table, archive *
 	}
 	key := sql.NewCall("tuple")
 	for _, text := range target.PartitionBy {
-		element, err := a.bindStoredExpression(text, columns)
+		element, err := a.bindStoredExpression(text, target.GetPartitionFunctionVersion(), columns)
 		if err != nil {
 			return err
 		}
@@ -122,6 +122,7 @@ func (a *analyzer) analyzeView(d derivation, outer settings.Settings) (relation,
 	scope.settings.ReadScope, scope.settings.ReadRejectedInserts = outer.ReadScope, outer.ReadRejectedInserts
 	a.derivation = &d
 	defer func() { a.derivation = nil }()
+	defer a.setFunctionVersion(d.rollup.GetFunctionVersion())()
 	result, err := a.analyzeUnion(query, scope)
 	if err != nil {
 		return relation{}, err
@@ -208,7 +209,7 @@ func (a *analyzer) findColumnValue(view relation, stored schema.Column, complete
 		return sql.NewIdentifier(view.pipeline.Output[index]), nil
 	}
 	if stored.Expression != "" {
-		return a.bindStoredExpression(stored.Expression, completed)
+		return a.bindStoredExpression(stored.Expression, stored.GetInsertFunctionVersion(), completed)
 	}
 	return a.addDefaultConstant(stored.Type), nil
 }

@@ -214,6 +214,8 @@ func findAggregateRefusal(value combiner, t *column.Type, c *schema.Column, targ
 		return "the overflow of sumWithOverflow " + dependsOnBatches + "; use sum"
 	case canCombineAfterConversion(value.function, t, c.Type):
 		return ""
+	case value.function == "sum" && t.Kind == column.KindInt64 && c.Type.Kind == column.KindUInt64: // MODIFY COLUMN cannot make it an Int64.
+		return fmt.Sprintf("a negative sum would overflow its type %s; declare it as %s, or write sum(toUInt64(value)) if no value is negative", c.Type, t)
 	case strings.HasPrefix(value.function, "sum"):
 		return fmt.Sprintf("a sum of many inserts could overflow its type %s; declare it as %s", c.Type, t)
 	}
