@@ -4,7 +4,7 @@
 
 **How it shows.** Two views of a `Null` table write to one target. The one that has saved a row is dropped, and the query of the other is widened. The retry stores the row again.
 
-**Cause.** Only the tokens of the present views are looked up. By reading, v0.4 does the same.
+**Cause.** Only the tokens of the present views are looked up. By reading, v0.4 does the same. Also by reading, a retry is not checked if the insert queue bypasses the shard with the saved token.
 
 **Option, not tried.** Look up the dropped scopes of that `Null` table too. Each would cost every later insert one more lookup, for as long as the target remembers it.
 
