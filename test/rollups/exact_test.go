@@ -18,6 +18,10 @@ func TestShortcutsChangeNoAnswer(t *testing.T) {
 		runAll(t, node, "CREATE TABLE local_times (at DateTime('America/New_York')) ORDER BY at", "CREATE TABLE times (at DateTime, day Date DEFAULT toDate(at)) ORDER BY at",
 			"CREATE MATERIALIZED VIEW times_view TO times AS SELECT at FROM local_times", "INSERT INTO local_times VALUES ('2027-03-01 22:30:00')")
 		expectResult(t, node, "SELECT * FROM times", "2027-03-02 03:30:00 2027-03-01")
+
+		// An added default reads the zone of the column for an earlier row, also if no archive has stored that.
+		runAll(t, node, "ALTER TABLE times ADD COLUMN hour UInt8 DEFAULT toHour(at)", "INSERT INTO local_times VALUES ('2027-03-01 22:31:00')")
+		expectResult(t, node, "SELECT hour FROM times ORDER BY at", "3, 22")
 	})
 
 	// The default seeds of the property test lack a zone whose constant offset is no multiple of the key's period.

@@ -210,7 +210,7 @@ func (p *planner) checkDependentViews(altered *schema.Table) error {
 		fields, err := p.DescribeQuery(view, source)
 		if err == nil {
 			zoneError := omitEarlierRefusals(checkDefaultZones(fields, source, target), func() error { return p.state.checkViewZones(view, p.DescribeQuery) })
-			err = cmp.Or(checkViewFields(fields, target), zoneError)
+			err = cmp.Or(checkViewFields(fields, target), zoneError, p.archiveBeforeZonedDefault(view, fields, target))
 		}
 		if err != nil {
 			return errcode.New(errcode.IllegalColumn, "the statement would break the materialized view %s: %w", GetName(view), err)

@@ -39,6 +39,30 @@ func checkDefaultZones(fields []column.Field, source, target *schema.Table) erro
 	return errors.Join(refusals...)
 }
 
+// archiveBeforeZonedDefault makes an archive of view precede the addition of a column to target, if its default reads one of fields in
+// the zone of the view's result. Earlier rows must read the zone of the column, whether they are stored or still derived.
+func (p *planner) archiveBeforeZonedDefault(view *schema.Table, fields []column.Field, target *schema.Table) error {
+	previous := p.state.FindTableByUUID(target.UUID).Definition
+	rollupIndex := slices.IndexFunc(target.Rollups, func(rollup schema.Rollup) bool { return rollup.ViewUUID == view.UUID })
+	for _, field := range fields {
+		inputIndex := slices.IndexFunc(target.Columns, func(c schema.Column) bool { return c.Name == field.Name })
+		if rollupIndex < 0 || inputIndex < 0 || !target.Columns[inputIndex].Type.CastKeepsZoneOf(field.Type) {
+			continue
+		}
+		targetLayout, err := layout.Compile(target)
+		if err != nil {
+			return err
+		}
+		for index, c := range target.Columns {
+			if !c.Hidden && previous.FindColumnByID(c.ID) == nil && targetLayout.IsReadByDefault(inputIndex, index) {
+				p.flushedRollups = append(p.flushedRollups, target.Rollups[rollupIndex])
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
 // checkViewZones is checkDefaultZones for a view of s.
 func (s *State) checkViewZones(view *schema.Table, describe QueryDescriber) error {
 	source, target := s.FindTableByUUID(view.View.SourceUUID).Definition, s.FindTableByUUID(view.View.TargetUUID).Definition
