@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -77,6 +78,7 @@ type Engine struct {
 	// loggedDeleteVersions maps the UUID of a table to the version of the last DELETE for which hideLoggedValues has run.
 	loggedDeleteVersions sync.Map
 	rowCheckSlots        *semaphore.Weighted
+	rowCheckStepCount    atomic.Uint64 // Rises with the progress of any check of stored rows.
 }
 
 // New returns an engine and registers its handlers with config.PeerServer.

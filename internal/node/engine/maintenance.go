@@ -84,19 +84,21 @@ func explainTimeout(ctx context.Context, action string, err error) error {
 
 // callAnyReplica sends request to the replicas of shard, and returns the first response.
 func callAnyReplica[Response any](ctx context.Context, e *Engine, shard int, method peer.Method[maintenanceRequest, Response], request maintenanceRequest) (*Response, error) {
-	response, err := callReplicas(ctx, e, shard, method, &request)
+	response, err := callReplicas(ctx, e, shard, func(ctx context.Context, nodeName string) (*Response, error) {
+		return method.Call(ctx, e.config.PeerClient, nodeName, &request)
+	})
 	return response, explainTimeout(ctx, request.Action, err)
 }
 
-// callReplicas is callAnyReplica for any request. Only the leader can answer some, and the others refuse them with a retryable code.
+// callReplicas is callAnyReplica for any call. Only the leader can answer some, and the others refuse them with a retryable code.
 // So it returns the error that says most: an unfinished action, then a final error, then any from a node that has the method.
-func callReplicas[Request, Response any](ctx context.Context, e *Engine, shard int, method peer.Method[Request, Response], request *Request) (*Response, error) {
+func callReplicas[Response any](ctx context.Context, e *Engine, shard int, call func(ctx context.Context, nodeName string) (*Response, error)) (*Response, error) {
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	replicas := e.config.Topology.GetReplicas(shard)
 	responses := make([]*Response, len(replicas))
 	errs := wait.RunAll(len(replicas), len(replicas), func(index int) (err error) {
-		if responses[index], err = method.Call(callContext, e.config.PeerClient, replicas[index].Name, request); err == nil {
+		if responses[index], err = call(callContext, replicas[index].Name); err == nil {
 			cancel()
 		}
 		return err

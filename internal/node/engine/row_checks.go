@@ -1,17 +1,21 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/deletes"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -22,6 +26,9 @@ import (
 // maximumRowChecks bounds the memory of the compiled conditions of a node's concurrent checks.
 const maximumRowChecks = 4
 
+// rowCheckReportInterval is the least time between two reports of progress.
+const rowCheckReportInterval = 100 * time.Millisecond
+
 type rowCheckRequest struct {
 	// Definition is the JSON of the table as the statement leaves it. TableVersion is the version from which that derives.
 	Definition   []byte
@@ -29,15 +36,61 @@ type rowCheckRequest struct {
 	Check        deletes.Check
 }
 
-// rowCheckResponse has the error of the first failing row, if there is one. It is no error of the call, so one replica's answer suffices.
+// rowCheckResponse reports progress, unless IsDone. It then has the error of a failing row, if there is one. That is no error of the
+// call, so one replica's answer suffices.
 type rowCheckResponse struct {
+	IsDone  bool
 	Code    errcode.Code
 	Message string
 }
 
-var checkRowsMethod = peer.NewMethod[rowCheckRequest, rowCheckResponse]("engine.checkRows")
+var checkRowsMethod = peer.NewStreamMethod[rowCheckRequest]("engine.checkRows")
 
-func (e *Engine) handleCheckRows(ctx context.Context, request *rowCheckRequest) (*rowCheckResponse, error) {
+// rowCheckProgress is that of one check. While it waits for a slot, the progress of the node's other checks counts.
+type rowCheckProgress struct {
+	hasSlot   atomic.Bool
+	stepCount atomic.Uint64
+}
+
+// handleCheckRows sends nothing while the check makes no progress.
+func (e *Engine) handleCheckRows(ctx context.Context, request *rowCheckRequest, stream *peer.Stream) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var progress rowCheckProgress
+	var response *rowCheckResponse
+	done := make(chan error, 1)
+	go func() {
+		done <- errcode.CatchPanic("the check of the stored rows", func() (err error) {
+			response, err = e.runRowCheck(ctx, request, &progress)
+			return err
+		})
+	}()
+	for reportedCount := e.rowCheckStepCount.Load(); ; {
+		select {
+		case err := <-done:
+			if err != nil {
+				return err
+			}
+			response.IsDone = true
+			return stream.Send(response)
+		case <-time.After(rowCheckReportInterval):
+		}
+		stepCount := e.rowCheckStepCount.Load()
+		if progress.hasSlot.Load() {
+			stepCount = progress.stepCount.Load()
+		}
+		if stepCount == reportedCount {
+			continue
+		}
+		reportedCount = stepCount
+		if err := cmp.Or(stream.Send(&rowCheckResponse{}), stream.Flush()); err != nil {
+			cancel()
+			return errors.Join(err, <-done)
+		}
+	}
+}
+
+func (e *Engine) runRowCheck(ctx context.Context, request *rowCheckRequest, progress *rowCheckProgress) (*rowCheckResponse, error) {
 	table := &schema.Table{}
 	if err := json.Unmarshal(request.Definition, table); err != nil {
 		return nil, err
@@ -46,13 +99,17 @@ func (e *Engine) handleCheckRows(ctx context.Context, request *rowCheckRequest) 
 		return nil, err
 	}
 	defer e.rowCheckSlots.Release(1)
+	progress.hasSlot.Store(true)
 	options := part.ReadOptions{WaitForLeader: true, MinimumVersion: request.TableVersion, IncludeDetached: true}
 	snapshot, err := e.config.Host.OpenSnapshot(ctx, table.UUID, options)
 	if err != nil {
 		return nil, err
 	}
 	defer snapshot.Release()
-	failure, err := request.Check.FindFailure(ctx, snapshot, table)
+	failure, err := request.Check.FindFailure(ctx, snapshot, table, func() {
+		progress.stepCount.Add(1)
+		e.rowCheckStepCount.Add(1)
+	})
 	switch {
 	case errcode.Is(err, errcode.TypeMismatch) && snapshot.Table.FenceVersion > request.TableVersion:
 		return nil, errcode.New(errcode.MetadataMismatch, "the columns of table %s changed during the check; retry the statement", ddl.GetName(table))
@@ -71,28 +128,54 @@ func (x *execution) checkRows(ctx context.Context, table, altered *schema.Table,
 	if err != nil {
 		return err
 	}
-	ctx, cancel := x.limitWait(ctx)
-	defer cancel()
-	callContext := ctx
 	if x.settings.MaxExecutionTime > 0 {
-		callContext, cancel = context.WithTimeout(ctx, x.settings.MaxExecutionTime)
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, x.settings.MaxExecutionTime)
 		defer cancel()
 	}
 	request := &rowCheckRequest{Definition: definition, TableVersion: table.Version, Check: check}
 	return runForEach(listGroups(table), tableShard.String, func(group tableShard) error {
-		response, err := callReplicas(callContext, x.Engine, group.shard, checkRowsMethod, request)
+		response, err := callReplicas(ctx, x.Engine, group.shard, func(ctx context.Context, nodeName string) (*rowCheckResponse, error) {
+			return x.checkReplicaRows(ctx, nodeName, request)
+		})
 		switch {
 		case err == nil && response.Message == "":
 			return nil
 		case err == nil:
 			return errcode.NewPermanent(response.Code, "%s", response.Message)
-		case errors.Is(callContext.Err(), context.DeadlineExceeded):
-			return errcode.NewPermanent(errcode.TimeoutExceeded, "the check of the stored rows has exceeded max_execution_time or receive_timeout")
+		case errors.Is(ctx.Err(), context.DeadlineExceeded):
+			return errcode.NewPermanent(errcode.TimeoutExceeded, "the check of the stored rows has exceeded max_execution_time")
 		case errors.Is(err, peer.ErrUnknownMethod):
 			return errcode.New(errcode.NotImplemented, "the check of an expression that can fail needs a replica that runs this release; continue the upgrade")
 		}
 		return err
 	})
+}
+
+// checkReplicaRows waits for as long as the node makes progress, because the duration of a check grows with the table.
+func (x *execution) checkReplicaRows(ctx context.Context, nodeName string, request *rowCheckRequest) (*rowCheckResponse, error) {
+	timeout := cmp.Or(x.settings.ReceiveTimeout, settings.Default().ReceiveTimeout)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(timeout, func() {
+		cancel(errcode.NewPermanent(errcode.TimeoutExceeded, "the check of the stored rows on node %s has made no progress within receive_timeout (%v)", nodeName, timeout))
+	})
+	defer timer.Stop()
+	stream, err := checkRowsMethod.Open(ctx, x.config.PeerClient, nodeName, request)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	defer stream.Close()
+	for {
+		var response rowCheckResponse
+		if err := stream.Receive(&response); err != nil {
+			return nil, cmp.Or(context.Cause(ctx), err)
+		}
+		if response.IsDone {
+			return &response, nil
+		}
+		timer.Reset(timeout)
+	}
 }
 
 // storeVisibleRows puts the rows of the insert queue into the files of table, and with archivesViews those that a query derives for a view.

@@ -7,12 +7,13 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/cores"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -54,34 +55,41 @@ func PlanAlterCheck(table, altered *schema.Table, hasNewTTL bool) (check Check, 
 type rowFailure struct{ error }
 
 // FindFailure returns the error of a row of snapshot for which an expression fails, or nil. It skips the rows that a delete hides.
-// table is the definition after the statement.
-func (c Check) FindFailure(ctx context.Context, snapshot *part.Snapshot, table *schema.Table) (failure, err error) {
-	checker := fileChecker{Check: c, snapshot: snapshot, table: table, task: scheduler.Default.NewTask(scheduler.Merge, time.Now())}
+// table is the definition after the statement. reportProgress is called concurrently, for each file and each evaluated granule.
+func (c Check) FindFailure(ctx context.Context, snapshot *part.Snapshot, table *schema.Table, reportProgress func()) (failure, err error) {
+	// As a scan, a long check takes no cores from the merges of fresh parts.
+	checker := fileChecker{Check: c, snapshot: snapshot, table: table, task: scheduler.Default.NewScan(), reportProgress: reportProgress}
+	checker.task.DisableRefusal()
 	if err := checker.compile(); err != nil {
 		return nil, err
 	}
-	files, ctx := errgroup.WithContext(ctx)
-	files.SetLimit(cores.Count())
+	segments, ctx := errgroup.WithContext(ctx)
+	segments.SetLimit(cores.Count())
 	for _, partition := range snapshot.Partitions {
 		for index, file := range partition.Files {
-			if manifest.CoversPartition(c.PartitionID, partition.ID) {
-				files.Go(func() error { return checker.checkFile(ctx, file, partition.ID, index < partition.DetachedCount) })
+			if err == nil && manifest.CoversPartition(c.PartitionID, partition.ID) {
+				err = cmp.Or(ctx.Err(), errcode.CatchPanic(checkName, func() error {
+					return checker.startSegments(ctx, segments, &checkedFile{File: file, partitionID: partition.ID, isDetached: index < partition.DetachedCount})
+				}))
 			}
 		}
 	}
-	err = files.Wait()
+	err = cmp.Or(segments.Wait(), err)
 	if found, isFound := errors.AsType[rowFailure](err); isFound {
 		return found.error, nil
 	}
 	return nil, err
 }
 
+const checkName = "the check of the stored rows"
+
 // fileChecker is a compiled Check.
 type fileChecker struct {
 	Check
-	snapshot *part.Snapshot
-	table    *schema.Table
-	task     *scheduler.Task
+	snapshot       *part.Snapshot
+	table          *schema.Table
+	task           *scheduler.Task
+	reportProgress func()
 	// storedDefaults belong to the table of snapshot, and defaults to table.
 	storedDefaults, defaults schema.Defaults
 	// conditions apply to all rows, and expiry to the attached ones.
@@ -114,37 +122,95 @@ func (c *fileChecker) compile() (err error) {
 	return err
 }
 
-// checkFile returns a rowFailure for the first failing row of file.
-func (c *fileChecker) checkFile(ctx context.Context, file *part.File, partitionID string, isDetached bool) error {
-	worker := c.task.NewWorker()
-	defer worker.Release()
-	var failure error
-	beforeGranule := func() error { return cmp.Or(failure, worker.Acquire(ctx)) }
-	var hiddenRows part.RowSet
-	if err := c.snapshot.Deletes.VisitDeletedRows(ctx, part.NewReader(c.snapshot.Table, c.storedDefaults), file, beforeGranule, func(row uint64) bool {
-		hiddenRows.Add(row)
-		return true
-	}); err != nil {
-		return err
-	}
-	report := func(row part.FailedRow) {
-		if failure == nil && !hiddenRows.Has(row.Index) && (row.ColumnID == 0 || slices.Contains(c.AddedColumnIDs, row.ColumnID)) {
-			failure = rowFailure{fmt.Errorf("%s of partition ID %s: %w", c.describeRow(isDetached), manifest.TrimCopyPrefix(partitionID), row.Cause)}
-		}
-	}
+// checkedFile is what the segments of a file share.
+type checkedFile struct {
+	*part.File
+	partitionID string
+	isDetached  bool
+	// openHiddenRows returns the filter of the table's deletes. Only a failing row needs it.
+	openHiddenRows func() (*part.RowFilter, error)
+}
+
+// startSegments adds the check of each segment of file to segments.
+func (c *fileChecker) startSegments(ctx context.Context, segments *errgroup.Group, file *checkedFile) error {
+	defer c.reportProgress()
 	conditions := c.conditions
-	if c.expiry != nil && !isDetached {
+	if c.expiry != nil && !file.isDetached {
 		conditions = append(slices.Clip(conditions), c.expiry)
 	}
-	reader := part.NewReader(c.table, c.defaults)
-	reader.ReportFailedDefault = report
+	file.openHiddenRows = sync.OnceValues(func() (*part.RowFilter, error) { return c.snapshot.Deletes.OpenFilter(ctx, file.File) })
 	checked := &part.Deletes{Version: math.MaxUint64, List: func(context.Context, *part.File, uint64) ([]part.Delete, error) {
 		return column.MapSlice(conditions, func(condition part.RowCondition) part.Delete {
-			return part.Delete{EndVersion: math.MaxUint64, Condition: condition, ReportFailedRow: report}
+			return part.Delete{EndVersion: math.MaxUint64, Condition: condition}
 		}), nil
 	}}
-	err := checked.VisitDeletedRows(ctx, reader, file, beforeGranule, func(uint64) bool { return true })
-	return cmp.Or(failure, err)
+	filter, err := checked.OpenFilter(ctx, file.File)
+	if err = cmp.Or(c.snapshot.Deletes.CheckFile(file.File), err); err != nil || filter == nil {
+		return err
+	}
+	segmentCount, err := file.GetSegmentCount()
+	for index := 0; index < segmentCount && ctx.Err() == nil; index++ {
+		segments.Go(func() error {
+			return errcode.CatchPanic(checkName, func() error { return c.checkSegment(ctx, file, filter, index) })
+		})
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+// checkSegment returns a rowFailure for a failing row of the segment of file at index.
+func (c *fileChecker) checkSegment(ctx context.Context, file *checkedFile, fileFilter *part.RowFilter, index int) error {
+	segment, err := file.LoadSegment(index)
+	if err != nil {
+		return err
+	}
+	filter, err := fileFilter.OpenSegment(segment, index)
+	if err != nil || filter == nil {
+		return err
+	}
+	var failedRows []part.FailedRow // Of one granule.
+	report := func(row part.FailedRow) {
+		if row.ColumnID == 0 || slices.Contains(c.AddedColumnIDs, row.ColumnID) {
+			failedRows = append(failedRows, row)
+		}
+	}
+	reader, worker := part.NewReader(c.table, c.defaults), c.task.NewWorker()
+	defer worker.Release()
+	reader.ReportFailedDefault, filter = report, filter.WithReport(report)
+	for granule := range segment.GranuleCount() {
+		if err := cmp.Or(ctx.Err(), worker.Acquire(ctx)); err != nil {
+			return err
+		}
+		failedRows = nil
+		if _, err := filter.FindRows(ctx, reader, segment, granule); err != nil {
+			return err
+		}
+		if c.reportProgress(); failedRows == nil {
+			continue
+		}
+		worker.Release() // The conditions of the deletes can have to be fetched.
+		hiddenRows, err := c.findHiddenRows(ctx, file, segment, index, granule)
+		if err != nil {
+			return err
+		}
+		for _, row := range failedRows {
+			if _, isHidden := slices.BinarySearch(hiddenRows, uint32(row.Index-segment.GetFirstRow(granule))); !isHidden {
+				return rowFailure{fmt.Errorf("%s of partition ID %s: %w", c.describeRow(file.isDetached), manifest.TrimCopyPrefix(file.partitionID), row.Cause)}
+			}
+		}
+	}
+	return nil
+}
+
+// findHiddenRows returns the ascending indexes of the rows of a granule that the table's deletes hide. segment has index in file.
+func (c *fileChecker) findHiddenRows(ctx context.Context, file *checkedFile, segment *part.Segment, index, granule int) ([]uint32, error) {
+	filter, err := file.openHiddenRows()
+	if err == nil {
+		filter, err = filter.OpenSegment(segment, index)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return filter.FindRows(ctx, part.NewReader(c.snapshot.Table, c.storedDefaults), segment, granule)
 }
 
 func (c *fileChecker) describeRow(isDetached bool) string {

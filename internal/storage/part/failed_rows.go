@@ -25,7 +25,7 @@ type FailedRow struct {
 }
 
 func (s *Segment) newFailedRow(granule int, row uint32, cause error) FailedRow {
-	return FailedRow{File: s.file, Index: s.getFirstRow(granule) + uint64(row), Cause: cause}
+	return FailedRow{File: s.file, Index: s.GetFirstRow(granule) + uint64(row), Cause: cause}
 }
 
 // IsolateFailures calls evaluate for rows, and after an error for each half of them. It calls skip for each row that fails alone.

@@ -88,6 +88,15 @@ func (f *RowFilter) OpenSegment(segment *Segment, index int) (*RowFilter, error)
 	return f.narrow(segment.GetRanges, segment.GranuleCount(), func(d filteredDelete) bool { return d.mayMatch[index] })
 }
 
+// WithReport returns a copy of f, which is not nil, that passes the failed rows of all its deletes to report.
+func (f *RowFilter) WithReport(report func(FailedRow)) *RowFilter {
+	deletes := slices.Clone(f.deletes)
+	for index := range deletes {
+		deletes[index].reportFailedRow = report
+	}
+	return &RowFilter{deletes, f.foundRows}
+}
+
 // narrow returns the selected deletes that can match one of count row sets.
 func (f *RowFilter) narrow(getRanges func(schema.ColumnID, *column.Type) (Ranges, error), count int, isSelected func(filteredDelete) bool) (*RowFilter, error) {
 	var narrowed []filteredDelete
@@ -120,7 +129,7 @@ func (f *RowFilter) FindRows(ctx context.Context, reader *Reader, segment *Segme
 	}
 	reader.Context = ctx
 	if f.foundRows != nil {
-		firstRow := segment.getFirstRow(granule)
+		firstRow := segment.GetFirstRow(granule)
 		deleted = f.foundRows.AppendRange(nil, firstRow, firstRow+uint64(segment.GetRowCount(granule)), 0)
 	}
 	var results []conditionResult

@@ -129,8 +129,8 @@ func (s *Segment) GetRowCount(granule int) int { return s.granules[granule].RowC
 // GetGranule returns the description of granule.
 func (s *Segment) GetGranule(granule int) Granule { return s.granules[granule] }
 
-// getFirstRow returns the index of the first row of a granule among the stored rows of the file.
-func (s *Segment) getFirstRow(granule int) uint64 {
+// GetFirstRow returns the index of the first row of a granule among the stored rows of the file.
+func (s *Segment) GetFirstRow(granule int) uint64 {
 	index := s.firstRow
 	for _, earlier := range s.granules[:granule] {
 		index += uint64(earlier.RowCount)
