@@ -47,3 +47,34 @@ func TestInputsOfDefaultAreComputedOnceAndInChunks(t *testing.T) {
 		t.Errorf("the inputs of a chunk had %d bytes, expected at most %d", chunkBytes, part.MaximumGranuleBytes)
 	}
 }
+
+// sharedDefaults gives each added column the previous one as its input. Those of type String have value in their one row.
+type sharedDefaults struct {
+	table *schema.Table
+	value *column.Strings
+}
+
+func (sharedDefaults) GetDependencies(id schema.ColumnID) []schema.ColumnID {
+	return []schema.ColumnID{id - 1}
+}
+
+func (d sharedDefaults) ComputeDefault(_ context.Context, id schema.ColumnID, inputs []column.Vector, _ int) (column.Vector, error) {
+	if d.table.FindColumnByID(id).Type == column.String {
+		return d.value, nil
+	}
+	return column.NewFixed(uint32(len(inputs[0].(column.StringVector).Get(0)))), nil
+}
+
+func TestRowWithLargeComputedInputsIsRead(t *testing.T) {
+	const inputCount, inputBytes = 50, part.MaximumSegmentBytes / 10
+	f, altered := newAlteredFixture(t, 1, column.String)
+	for _, addedType := range append(slices.Repeat([]*column.Type{column.String}, inputCount-1), column.UInt32) {
+		altered.Columns = append(altered.Columns, schema.Column{ID: schema.ColumnID(len(altered.Columns) + 1), Type: addedType})
+	}
+	reader := part.NewReader(altered, sharedDefaults{altered, column.NewStrings(strings.Repeat("x", inputBytes))})
+	lengths, err := parttest.ReadColumn(reader, f.files[0], altered.Columns[inputCount+1])
+	require.NoError(t, err)
+	if actual := column.GetValues[uint32](lengths); !slices.Equal(actual, []uint32{inputBytes}) {
+		t.Errorf("lengths %v, expected %d", actual, inputBytes)
+	}
+}

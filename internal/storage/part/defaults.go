@@ -14,7 +14,8 @@ import (
 const (
 	// firstChunkRows is the row count of the first chunk of a column whose values have no fixed size.
 	firstChunkRows = 16
-	// maximumDefaultBytes bounds the vector that collects the chunks.
+	// maximumDefaultBytes bounds the values of several rows. It does not apply to one row, which no caller could divide, and whose
+	// values each have the limit of an expression.
 	maximumDefaultBytes = 4 * MaximumSegmentBytes
 )
 
@@ -127,7 +128,7 @@ func (r *Reader) computeDefaults(computed []*columnReader, segment *Segment, gra
 			return nil, 0, err
 		}
 		vectors[c.ID], computedBytes = values, computedBytes+measureValues(values, 0, rowCount)
-		if err := r.reserveDefaults(c, computedBytes); err != nil {
+		if err := r.reserveDefaults(c, rowCount, computedBytes); err != nil {
 			return nil, 0, err
 		}
 	}
@@ -167,9 +168,9 @@ func (r *Reader) computeColumn(c *columnReader, inputs *column.Block, report fun
 // granuleRows holds 0, 1, 2 and so on. It is read-only.
 var granuleRows = column.FillSequence(nil, MaximumGranuleRows)
 
-// reserveDefaults is called before the values of c grow to sizeBytes.
-func (r *Reader) reserveDefaults(c *columnReader, sizeBytes int) error {
-	if sizeBytes > maximumDefaultBytes {
+// reserveDefaults is called before the values of c grow to sizeBytes for rowCount rows.
+func (r *Reader) reserveDefaults(c *columnReader, rowCount, sizeBytes int) error {
+	if rowCount > 1 && sizeBytes > maximumDefaultBytes {
 		return errcode.NewPermanent(errcode.MemoryLimitExceeded,
 			"the default values of column %s need %d bytes of memory, the limit is %d", c.Name, sizeBytes, maximumDefaultBytes)
 	}
