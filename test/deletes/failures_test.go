@@ -169,3 +169,17 @@ func TestArchiveThatTimesOutIsRetryable(t *testing.T) {
 	}
 	require.NoError(t, f.Nodes[2].Resume())
 }
+
+// The default has no error of its own, and fails only by its memory.
+func TestTTLSparesRowWhoseDefaultExceedsTheLimits(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	const alter = "ALTER TABLE t ON CLUSTER '{cluster}' "
+	f.run("CREATE TABLE t (id UInt8, text String, start DateTime('UTC')) ENGINE = MergeTree ORDER BY id",
+		"INSERT INTO t VALUES (1, 'a', 5), (2, repeat('a', 20000), now())", alter+"FREEZE WITH NAME 'before'", "TRUNCATE TABLE t",
+		alter+"ADD COLUMN time DateTime('UTC') DEFAULT if(notEmpty(replaceAll(text, 'a', text)), start, toDateTime(7, 'UTC'))",
+		alter+"ATTACH BACKUP 'before'")
+	f.expectResult("SELECT id, toUInt32(time) FROM t ORDER BY id", "1 5, 2 0")
+	f.run(alter + "MODIFY TTL time + INTERVAL 1 DAY SETTINGS mutations_sync = 2")
+	f.expectResult("SELECT id FROM t", "2")
+}

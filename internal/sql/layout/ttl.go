@@ -115,7 +115,7 @@ func (l *Layout) findFailingDefaults() {
 			continue
 		}
 		inputs := column.MapSlice(l.GetDependencies(id), l.findColumn)
-		if sources = append(sources, inputs...); program.CanFail() {
+		if sources = append(sources, inputs...); program.CanFailOrExceedLimits() {
 			l.ttl.failingDefaults, l.ttl.inputs = append(l.ttl.failingDefaults, index), slices.Concat(l.ttl.inputs, inputs, []int{index})
 		}
 	}
