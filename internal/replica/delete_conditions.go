@@ -190,7 +190,7 @@ func (g *group) loadFileDelete(ctx context.Context, table *schema.Table, d schem
 		condition = nil // The caller's reader lacks those columns, and Borrow supplies another.
 	}
 	if err == nil && d.Version <= summary.TableVersion { // Only a reissued delete applies to such a file.
-		err = g.checkReissuedColumns(restored, d, file)
+		err = g.checkReissuedColumns(d, file)
 	}
 	return g.createFileDelete(restored, d, summary.PartitionID, condition), err
 }
@@ -199,9 +199,8 @@ var errColumnAbandoned = errcode.New(errcode.NoSuchColumnInTable, "the file was 
 
 // checkReissuedColumns takes a file that an abandoned generation has written. That generation can have dropped a column of d. A reader
 // then gives all rows its default, which says nothing about the values for which d was issued.
-func (g *group) checkReissuedColumns(table *schema.Table, d schema.Delete, file *part.File) error {
-	missingIDs, err := file.ListMissingColumns(table)
-	if err != nil || !slices.ContainsFunc(d.ColumnIDs, func(id schema.ColumnID) bool { return slices.Contains(missingIDs, id) }) {
+func (g *group) checkReissuedColumns(d schema.Delete, file *part.File) error {
+	if hasColumns, err := file.HasColumns(d.ColumnIDs); hasColumns || err != nil {
 		return err
 	}
 	return cmp.Or(file.ScanInserts(func(insert part.Insert) error {

@@ -1,6 +1,7 @@
 package deletes
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -109,4 +110,41 @@ func TestAbandonedEndOfDeleteKeepsTableReadable(t *testing.T) {
 	f.expectUsers("[1,2]")
 	f.expectResult("SELECT count() FROM events", "4")
 	f.node.WaitForResult(t, "SELECT is_done FROM system.mutations", "1")
+}
+
+// The kept catalog has widened the column, so the merged file has its values in the earlier type.
+func TestReinstatedDeleteReachesPartWithNarrowerColumn(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	f.reinstateStatements([]string{"ALTER TABLE t MODIFY COLUMN consent UInt32", "DELETE FROM t WHERE consent = 0"}, "INSERT INTO t VALUES (4, 1)")
+	f.expectResult("SELECT id FROM t ORDER BY id", "2, 3, 4")
+}
+
+func TestReinstatedDeleteOfLateVersionSparesRowsThatLackItsColumn(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	var statements []string
+	for index := range 10 {
+		statements = append(statements, fmt.Sprint("ALTER TABLE t ADD COLUMN added", index, " UInt8"))
+	}
+	f.reinstateStatements(append(statements, "DELETE FROM t WHERE consent = 0"), "ALTER TABLE t DROP COLUMN consent", "INSERT INTO t VALUES (4)")
+	f.expectResult("SELECT id FROM t WHERE id > 1 ORDER BY id", "2, 3, 4")
+}
+
+// reinstateStatements runs kept on table t, gives them up, runs abandoned and a merge, and then returns to the catalog of kept.
+func (f *fixture) reinstateStatements(kept []string, abandoned ...string) {
+	holder, erased, survivor := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.run("CREATE TABLE t (id UInt8, consent UInt8) ENGINE = MergeTree ORDER BY id", "INSERT INTO t VALUES (1, 0), (2, 1), (3, 1)",
+		"SYSTEM SYNC REPLICA ON CLUSTER '{cluster}' t")
+	f.waitForCommand("status", 0, "HEALTHY")
+	survivor.Kill()
+	f.run(kept...)
+	f.forceCatalog(holder, erased, survivor)
+	f.run(append(abandoned, "OPTIMIZE TABLE t")...)
+	for _, node := range []*clustertest.Node{erased, survivor} {
+		node.WaitForResult(f.t, "SELECT count() FROM system.parts WHERE table = 't' AND active", "1")
+	}
+	f.startNodes(holder)
+	f.waitForCommand("restore --abandon-ddl --keep-catalog "+holder.Name, 0, "")
+	f.node.WaitForResult(f.t, "SELECT min(is_done) FROM system.mutations", "1")
 }
