@@ -2,6 +2,7 @@ package backups
 
 import (
 	"fmt"
+	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
@@ -46,4 +47,40 @@ func testCopiesDoNotReturnDeletedRows(f *fixture) {
 		require.Contains(f.t, err.Error(), "restore it again")
 	}
 	f.requireResult("SELECT count() FROM copies.t WHERE id = 2 SETTINGS select_sequential_consistency = 1", "0")
+}
+
+// createOlderCopy leaves the table early of database, which was restored before a DELETE of its table t. The backups have the name of
+// database, and the suffix -before or -after.
+func (f *fixture) createOlderCopy(database string) {
+	table := database + ".t"
+	f.runStatements("CREATE TABLE " + table + " " + eventColumns)
+	f.insertBatches(table, 0, 1)
+	f.runStatements("BACKUP TABLE "+table+" TO File('"+database+"-before')", "RESTORE TABLE "+table+" AS "+database+".early FROM File('"+database+"-before')",
+		"DELETE FROM "+table+" WHERE id = 1", "BACKUP TABLE "+table+" TO File('"+database+"-after')")
+}
+
+func testCopiesIntoRestoredTable(f *fixture) {
+	f.createOlderCopy("inherited")
+	f.runStatements("RESTORE TABLE inherited.t AS inherited.late FROM File('inherited-after')")
+	f.requireError("INSERT INTO inherited.late SELECT * FROM inherited.early", errcode.BadArguments, "restore it again")
+	f.runStatements("DROP TABLE inherited.t", "RESTORE TABLE inherited.t FROM File('inherited-before')")
+	f.requireError("ALTER TABLE inherited.t REPLACE PARTITION 1 FROM inherited.early", errcode.BadArguments, "restore it again")
+
+	// These copies lack the deleted row: by their backup, by their restore, and as descendants of the target.
+	f.runStatements("DROP TABLE inherited.early", "RESTORE TABLE inherited.t AS inherited.early FROM File('inherited-before')",
+		"BACKUP TABLE inherited.t TO File('inherited-own')", "RESTORE TABLE inherited.t AS inherited.own FROM File('inherited-own')")
+	for _, name := range []string{"late", "early", "own"} {
+		f.runStatements("ALTER TABLE inherited.t REPLACE PARTITION 1 FROM inherited." + name)
+		f.requireResult("SELECT count() FROM inherited.t", "29")
+	}
+}
+
+// It is correct that the copy is refused.
+func TestExpectedFailureOlderCopyReturnsRowsDeletedBeforeBackup(t *testing.T) {
+	t.Parallel()
+	startFixture(t, 1, "").runSubtest("dropped", func(f *fixture) {
+		f.createOlderCopy("dropped")
+		f.runStatements("DROP TABLE dropped.t", "RESTORE TABLE dropped.t FROM File('dropped-after')", "INSERT INTO dropped.t SELECT * FROM dropped.early")
+		f.requireResult("SELECT count() FROM dropped.t WHERE id = 1 SETTINGS select_sequential_consistency = 1", "1")
+	})
 }

@@ -37,6 +37,7 @@ func TestStatementsOnThreeShards(t *testing.T) {
 	f.runSubtest("columns", testChangedColumnsAndPartitions)
 	f.runSubtest("partitions", testPartitions)
 	f.runSubtest("copies", testCopiesDoNotReturnDeletedRows)
+	f.runSubtest("inherited", testCopiesIntoRestoredTable)
 	f.runSubtest("damage", testDamagedObjects)
 	f.runSubtest("refusals", testRefusals)
 	f.runSubtest("drops", testDropSizeLimit)

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
@@ -96,11 +97,35 @@ func (x *execution) checkCopiedDeletes(source *schema.Table, target *ddl.Table) 
 	if !isRestoredCopy(source, target.Definition) || x.settings.AllowDeletedRows || x.config.Host.GetFormatVersion() < clusterformat.Version5 {
 		return nil
 	}
-	for _, d := range target.Deletes {
-		if d.Expiry == nil && !source.Restored.HasApplied(target.Definition.UUID, d.Version) {
-			return errcode.New(errcode.BadArguments, "the restored table %s can have rows that the DELETE with mutation_id %010d has removed from %s; "+
-				"restore it again, or set allow_deleted_rows = 1 to return such rows", ddl.GetName(source), d.Version, ddl.GetName(target.Definition))
+	for _, applied := range x.listAppliedDeletes(source, target) {
+		for _, version := range applied.Versions {
+			if !source.Restored.HasApplied(applied.TableUUID, version) {
+				return errcode.New(errcode.BadArguments, "the restored table %s can have rows that the DELETE with mutation_id %010d has removed from %s; "+
+					"restore it again, or set allow_deleted_rows = 1 to return such rows", ddl.GetName(source), version, ddl.GetName(target.Definition))
+			}
 		}
 	}
 	return nil
+}
+
+// listAppliedDeletes returns the DELETE statements whose rows target lacks. Those of a restored target include the ones before its
+// restore, unless source is from a backup of target itself. Only the backed-up table, while it exists, lists those before the backup.
+func (x *execution) listAppliedDeletes(source *schema.Table, target *ddl.Table) []schema.RestoredDeletes {
+	listUpTo := func(table *ddl.Table, lastVersion uint64) schema.RestoredDeletes {
+		listed := schema.RestoredDeletes{TableUUID: table.Definition.UUID}
+		for _, d := range table.Deletes {
+			if d.Expiry == nil && d.Version <= lastVersion {
+				listed.Versions = append(listed.Versions, d.Version)
+			}
+		}
+		return listed
+	}
+	applied, restored := []schema.RestoredDeletes{listUpTo(target, math.MaxUint64)}, target.Definition.Restored
+	if restored == nil || source.Restored.SourceUUID == target.Definition.UUID {
+		return applied
+	}
+	if original := x.config.Catalog.GetState().FindTableByUUID(restored.SourceUUID); original != nil {
+		applied = append(applied, listUpTo(original, restored.Version))
+	}
+	return append(applied, restored.Deletes...)
 }

@@ -1,0 +1,16 @@
+# WRONG-569: a copy into a restored table returns rows that were deleted before its restore
+
+**Found by** a model that wrote none of the code, by reading the fix of [WRONG-511](WRONG-511.md), and then shown on real processes.
+
+**How it showed.** A copy was restored, then the table had a `DELETE`, and then the table was restored too. `INSERT ... SELECT` and `REPLACE PARTITION` from the older copy returned the deleted rows without `allow_deleted_rows`.
+
+**Cause.** The check knew only the target's own deletes, and a restored table begins with none.
+
+**Fix.** It also requires the deletes that the target's restore has applied, and those of the backed-up table before the backup.
+
+**What remains.** The latter are unknown once the backed-up table is dropped. A backup has the version of its last delete, but that can be an expiry, which no restore applies: requiring it would refuse the copies of each table with a TTL for good.
+A backup needs to record the version of its last `DELETE`.
+
+**Cost.** A copy that descends through the backup of a third table can be refused although it lacks the rows, because `Restored` names only one ancestor. That already held for the target's own deletes.
+
+**Tests.** `TestStatementsOnThreeShards/inherited`, `TestExpectedFailureOlderCopyReturnsRowsDeletedBeforeBackup`.
