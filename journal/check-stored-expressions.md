@@ -30,7 +30,7 @@ The restart of queries was only read.
 | `ADD COLUMN ... DEFAULT domain(s)` | 0.4 s | 2.1 s |
 | `DELETE ... WHERE lower(s) = 'x'` | 0.03 s | 0.9 s |
 
-A replica checks each file on one core. At these rates, a part of a few billion rows exceeds the default `receive_timeout`, and the statement needs a higher one.
+A replica checks each file on one core. At these rates, a part of a few billion rows exceeds the default `receive_timeout`, and the statement needed a higher one ([HANG-565](bugs/HANG-565.md)).
 
 ## Changed tests
 
@@ -46,9 +46,22 @@ Each fault was planted in a build of the simulator.
 
 The runbook's scenario of a failing merge had stopped the merges of all partitions. It again requires that another partition merges.
 
+## A second reader
+
+It found [LOSS-566](bugs/LOSS-566.md), [LOSS-567](bugs/LOSS-567.md), [WRONG-568](bugs/WRONG-568.md) and [WRONG-569](bugs/WRONG-569.md).
+
+A default that fails for most rows costs two evaluations for each row, of 7 microseconds each. `ATTACH BACKUP` of a million such rows took 26 s on four cores, and later reads took 10 ms, because it had stored the column.
+A scan in place of the bisection would only halve that. More needs kernels that name all their failing rows.
+
+| Attempt | Result |
+| --- | --- |
+| LOSS-500 with a delete ten versions after the fork | The rows stay. |
+| HANG-502 with a paused replica, and a TTL that fails for a row that is not archived | Accepted, and the row stays. |
+| LOSS-510 with `TRUNCATE`, `DROP PARTITION`, `CREATE OR REPLACE`, `DROP DATABASE` and `DROP TABLE IF EXISTS` on a resumed node | Each is refused. |
+| WRONG-511 through a view, and from a restored backup of a copy | Refused |
+| HANG-512 in a directory, with deletes before and after the removal | Backups, deletes and restores work, with the right rows. |
+
 ## Leads that were not tried
 
-- A default that fails for most rows costs a bisection of each granule, at every read until the merge.
-- The defaults of one unchecked row can pass the limit of each expression, and exceed `maximumDefaultBytes` together. By reading, its reads then fail.
 - A default that has overflowed, and is changed before a TTL reads its column, is not recognized as LOSS-501's now is.
 - With one replica down and a coordinator of v0.4, upgrading the other two at once left the shard waiting for the third. With the documented order it did not.
