@@ -128,10 +128,12 @@ func (x *execution) checkRows(ctx context.Context, table, altered *schema.Table,
 	if err != nil {
 		return err
 	}
-	if x.settings.MaxExecutionTime > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, x.settings.MaxExecutionTime)
-		defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if x.settings.MaxExecutionTime > 0 { // A deadline would also reach the replicas, whose error could arrive first and name no setting.
+		defer time.AfterFunc(x.settings.MaxExecutionTime, func() {
+			cancel(errcode.NewPermanent(errcode.TimeoutExceeded, "the check of the stored rows has exceeded max_execution_time"))
+		}).Stop()
 	}
 	request := &rowCheckRequest{Definition: definition, TableVersion: table.Version, Check: check}
 	return runForEach(listGroups(table), tableShard.String, func(group tableShard) error {
@@ -143,8 +145,8 @@ func (x *execution) checkRows(ctx context.Context, table, altered *schema.Table,
 			return nil
 		case err == nil:
 			return errcode.NewPermanent(response.Code, "%s", response.Message)
-		case errors.Is(ctx.Err(), context.DeadlineExceeded):
-			return errcode.NewPermanent(errcode.TimeoutExceeded, "the check of the stored rows has exceeded max_execution_time")
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
 		case errors.Is(err, peer.ErrUnknownMethod):
 			return errcode.New(errcode.NotImplemented, "the check of an expression that can fail needs a replica that runs this release; continue the upgrade")
 		}
