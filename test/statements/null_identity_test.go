@@ -52,6 +52,7 @@ func TestNullTableHasOrdinaryIdentity(t *testing.T) {
 		"maps": testRetryWithOtherMapOrder, "added": testRetryAfterAddColumn, "misaligned": testMisalignedRetryCompletesNothing,
 		"modified": testRetryAfterModifyQuery, "renamed": testRetryAfterViewsAreCreatedAgain, "streams": testStreamsOfNullTables,
 		"moved": testRetryAfterRowMovesToOtherView, "siblings": testRetryOfSiblingViewsAfterAddColumn, "reused": testViewNameIsReusedForOtherNullTable,
+		"defaults": testRetryAfterDefaultMovesRow,
 	} {
 		t.Run(database, func(t *testing.T) {
 			f := nullFixture{t, node, database}
@@ -215,6 +216,29 @@ func testRetryOfSiblingViewsAfterAddColumn(f nullFixture) {
 	f.requireInsert("$.input", "JSONEachRow", "named", `{"id":1,"cost":3}`)
 	f.requireRefusal("$.input", "CSV", "positional", "8\n", "row 1")
 	f.requireResult("SELECT id FROM $.events ORDER BY id", "1, 7")
+}
+
+// WRONG-576. The queries stay equal, and read the changed default through another one.
+func testRetryAfterDefaultMovesRow(f nullFixture) {
+	createInput := func(bound int) {
+		f.runStatements("DROP VIEW IF EXISTS $.low", "DROP VIEW IF EXISTS $.high", "DROP TABLE IF EXISTS $.input",
+			fmt.Sprintf("CREATE TABLE $.input (id UInt8, bound UInt8 DEFAULT %d, is_high UInt8 DEFAULT id >= bound) ENGINE = Null", bound),
+			"CREATE MATERIALIZED VIEW $.low TO $.events AS SELECT id FROM $.input WHERE NOT is_high",
+			"CREATE MATERIALIZED VIEW $.high TO $.events AS SELECT id FROM $.input WHERE is_high")
+	}
+	const data = `{"id":1} {"id":7}`
+	f.runStatements("CREATE TABLE $.events (id UInt8) PARTITION BY id ORDER BY id")
+	createInput(5)
+	f.requireInsert("$.input", "JSONEachRow", "moved", `{"id":8}`)
+	f.requireInsert("$.input", "JSONEachRow", "incomplete", data)
+
+	// Equal definitions, and a column that no view reads, still let a retry complete an insert.
+	createInput(5)
+	f.runStatements("ALTER TABLE $.input ADD COLUMN note UInt8 DEFAULT 1", "ALTER TABLE $.events DROP PARTITION 7")
+	f.requireInsert("$.input", "JSONEachRow", "incomplete", data)
+	createInput(10)
+	f.requireRefusal("$.input", "JSONEachRow", "moved", `{"id":8}`, "have changed since")
+	f.requireResult("SELECT id FROM $.events ORDER BY id", "1, 7, 8")
 }
 
 // WRONG-570.

@@ -51,7 +51,7 @@ type Options struct {
 	Sink Sink
 	// Source, if not nil, is the insert whose Sink supplies the rows. It needs IsUnordered, and the same kind of identity.
 	Source *Insert
-	// ViewQuery is the query that makes those rows.
+	// ViewQuery is the query that makes those rows, with the definitions of the columns that it reads. Only siblings need it.
 	ViewQuery string
 	// Origin is set if another node has received and relayed the insert.
 	Origin *Origin

@@ -12,6 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/identity"
+	"lodestone.example/lodestone.git/internal/sql/layout"
 	"lodestone.example/lodestone.git/internal/statements/catalog"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
@@ -127,7 +128,14 @@ func (s *viewSink) addView(view *schema.Table, options ingest.Options) error {
 		options.Stream.Name = scope.StreamPrefix + options.Stream.Name
 	}
 	options.Source, options.AllowsMaterialized, options.IsUnordered, options.SourceQuery = s.source, false, true, ""
-	options.ViewQuery = view.View.Query
+	if len(s.input.Views) > 1 { // A single view has no sibling.
+		inputColumns, err := describeInputColumns(s.input.Table.Definition, transform.InputFields)
+		if err != nil {
+			transform.Release()
+			return err
+		}
+		options.ViewQuery = view.View.Query + inputColumns
+	}
 	insert, err := s.input.BeginViewInsert(s.ctx, view, transform, options)
 	if err != nil {
 		transform.Release()
@@ -135,6 +143,30 @@ func (s *viewSink) addView(view *schema.Table, options ingest.Options) error {
 	}
 	s.writers = append(s.writers, viewWriter{view, transform, insert})
 	return nil
+}
+
+// describeInputColumns returns the definitions of inputFields in source, and of the columns that their defaults read. A Null table that
+// was created again with other definitions can give an unchanged query other rows. A hash of the result is stored, so it must never change.
+func describeInputColumns(source *schema.Table, inputFields []column.Field) (string, error) {
+	sourceLayout, err := layout.Get(source)
+	if err != nil {
+		return "", err
+	}
+	indexes := column.MapSlice(inputFields, func(field column.Field) int {
+		return slices.IndexFunc(source.Columns, func(c schema.Column) bool { return c.Name == field.Name })
+	})
+	var definitions []string
+	for position := 0; position < len(indexes); position++ {
+		c := &source.Columns[indexes[position]]
+		definitions = append(definitions, fmt.Sprintf("%q %s %q", c.Name, c.Type, c.Expression))
+		for inputIndex := 0; inputIndex < len(source.Columns) && c.Expression != ""; inputIndex++ {
+			if sourceLayout.IsReadByDefault(inputIndex, indexes[position]) && !slices.Contains(indexes, inputIndex) {
+				indexes = append(indexes, inputIndex)
+			}
+		}
+	}
+	slices.Sort(definitions)
+	return fmt.Sprint(definitions), nil
 }
 
 func (s *viewSink) Append(block *column.Block) error {
