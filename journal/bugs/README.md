@@ -105,6 +105,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-501](LOSS-501.md): A TTL expires the rows whose former default has failed
 - [LOSS-510](LOSS-510.md): A node with an older catalog dropped a table above the limit
 - [LOSS-522](LOSS-522.md): system.streams showed the offsets of another stream under the name of a view
+- [LOSS-566](LOSS-566.md): One row with large defaults makes its table unreadable
+- [LOSS-567](LOSS-567.md): A TTL expires a row whose default has exceeded the limits
 
 ## Doubled rows and wrong answers
 
@@ -248,6 +250,13 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-532](WRONG-532.md): A view's sum of integers wraps before its conversion to Float64
 - [WRONG-541](WRONG-541.md): Results that lacked voided rows were not marked while their holder was down
 - [WRONG-542](WRONG-542.md): An idle table forgot that a replica had rejoined, and marked complete results
+- [WRONG-560](WRONG-560.md): The check of restored deletes computed a view's defaults in another zone
+- [WRONG-568](WRONG-568.md): A reissued delete spares a part whose column was widened
+- [WRONG-569](WRONG-569.md): A copy into a restored table returns rows that were deleted before its restore
+- [WRONG-570](WRONG-570.md): A reused name of a view took the tokens of another Null table
+- [WRONG-571](WRONG-571.md): A retry doubles a row whose view was dropped, if another view of that target now takes it
+- [WRONG-575](WRONG-575.md): A default that was added to a view's target gave equal times different days
+- [WRONG-576](WRONG-576.md): A retry doubled a row that a new default of its Null table had moved to another view
 
 ## Crashes and failed guards
 
@@ -357,6 +366,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-513](HANG-513.md): A restored table refused all inserts while the status was healthy
 - [HANG-521](HANG-521.md): A clean Kafka election paused a view that had been created while stopped
 - [HANG-540](HANG-540.md): After a void, salvage waited for the replica that was assumed lost
+- [HANG-565](HANG-565.md): A large table refuses an ordinary DELETE or ADD COLUMN
 
 ## Other broken promises
 
@@ -448,6 +458,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [TEST-21](TEST-21.md): The simulated operator missed a replaced disk
 - [TEST-22](TEST-22.md): Two fault tests missed their set-up on a starved machine
 - [TEST-201](TEST-201.md): The history check accepts an acknowledged conflict
+- [TEST-476](TEST-476.md): The copy of a paused process exited instead of the original
 
 ## Suspected faults
 
