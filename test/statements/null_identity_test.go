@@ -234,7 +234,7 @@ func testRetryAfterDefaultMovesRow(f nullFixture) {
 
 	// Equal definitions, and a column that no view reads, still let a retry complete an insert.
 	createInput(5)
-	f.runStatements("ALTER TABLE $.input ADD COLUMN note UInt8 DEFAULT 1", "ALTER TABLE $.events DROP PARTITION 7")
+	f.runStatements("ALTER TABLE $.input ADD COLUMN note UInt8 DEFAULT id", "ALTER TABLE $.events DROP PARTITION 7")
 	f.requireInsert("$.input", "JSONEachRow", "incomplete", data)
 	createInput(10)
 	f.requireRefusal("$.input", "JSONEachRow", "moved", `{"id":8}`, "have changed since")

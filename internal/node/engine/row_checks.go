@@ -206,8 +206,8 @@ func (x *execution) checkAlteredExpressions(ctx context.Context, statement *sql.
 	}) {
 		return nil
 	}
-	table, err := x.resolveCurrentTable(ctx, statement.Table)
-	if err != nil || table.IsInput() {
+	table, err := x.resolveCurrentColumns(ctx, statement.Table)
+	if err != nil || table.IsInput() || table.NamedQuery != nil { // These store no rows.
 		return err
 	}
 	altered := ddl.PreviewAlter(table, statement.Commands, x.config.Host.GetFormatVersion)
