@@ -86,3 +86,21 @@ func TestRefusedDefinitionsKeepTheirRowsAndAreReported(t *testing.T) {
 		t.Errorf("the status after the repairs: %s", status)
 	}
 }
+
+// WRONG-578: v0.4 passed the zone of a view's result through a default to the next one.
+func TestExpectedFailureUpgradeChangesZoneOfSecondDefault(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Binary: clustertest.GetVersion4Binary(t)})
+	execute := func(statement string) string {
+		return cluster.Nodes[0].MustExecuteWithRetries(t, client.Request{Query: statement}).Text()
+	}
+	execute("CREATE TABLE visits (at DateTime('America/New_York')) ORDER BY ()")
+	execute("CREATE MATERIALIZED VIEW days (at DateTime, seen DateTime DEFAULT at, day Date DEFAULT toDate(seen)) ENGINE = MergeTree ORDER BY () AS SELECT at FROM visits")
+	execute("INSERT INTO visits VALUES ('2027-03-01 22:30:00')")
+	require.Contains(t, execute("SELECT day FROM days"), "2027-03-01")
+	for _, node := range cluster.Nodes {
+		node.Command[0] = clustertest.GetBinary(t)
+		require.NoError(t, node.Restart(t.Context()))
+	}
+	require.Contains(t, execute("SELECT day FROM days"), "2027-03-02")
+}
