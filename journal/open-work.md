@@ -11,7 +11,8 @@
 | One row that matches a restored delete fails its whole insert with code 36, until an operator decides. | [Restored deletes](restored-deletes.md), [their check](check-backups.md) |
 | The resume after a wipe takes twice as long with a replica down (0.7 s against 0.36 s for 45,000 parts). The figure for 120 machines predates that. | [LOSS-207](bugs/LOSS-207.md) |
 | No history runs the default guard of drops, and none accepts a drop beside a dead shard without lifting it. | [LOSS-310](bugs/LOSS-310.md) |
-| Each check of the fixes ends with leads that nobody has tried. | [Stored expressions](check-stored-expressions.md), [rollups](check-proven-rollups.md), [backups](check-backups.md), [inputs](check-queue-and-inputs.md), [salvage](check-evidence-and-salvage.md), [allowances](check-schedules-and-allowances.md) |
+| Each check of the fixes ends with leads that nobody has tried. | [Stored expressions](check-stored-expressions.md), [rollups](check-proven-rollups.md), [backups](check-backups.md), [inputs](check-queue-and-inputs.md), [salvage](check-evidence-and-salvage.md), [allowances](check-schedules-and-allowances.md), [late fixes](check-late-fixes.md) |
+| Only their authors have checked the last fixes, and the changed scripts of two scenarios. | WRONG-575, WRONG-576, OTHER-577, LOSS-566, LOSS-567, WRONG-568, WRONG-569; `void-after-withdrawn-dequeue`, `attachPartitions` |
 | A `read-write` user can consume the offsets of a Kafka view with `insert_stream`, and a memory limit may count as a bad message. A bucket with Object Lock may refuse every `BACKUP`. | By reading; not tried |
 | **1,000 queries a second stop the drain of 40 eight-core shards**, despite the refusal of queries under overload. The drill's live inserts also queue without a bound. | [The run](time-tables.md#40-shards-of-eight-core-machines) |
 | An omitted `Date32` is 1970-01-01, where ClickHouse often has 1900-01-01. Old parts compute it when read, so a fix needs a version for each column. | [Formats](../docs/formats.md) |

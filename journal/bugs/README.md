@@ -257,6 +257,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-571](WRONG-571.md): A retry doubles a row whose view was dropped, if another view of that target now takes it
 - [WRONG-575](WRONG-575.md): A default that was added to a view's target gave equal times different days
 - [WRONG-576](WRONG-576.md): A retry doubled a row that a new default of its Null table had moved to another view
+- [WRONG-578](WRONG-578.md): The upgrade changes a default of a view's target that reads a time through another default
 
 ## Crashes and failed guards
 
@@ -432,6 +433,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-523](OTHER-523.md): A retry with states through a Null table could not write a dropped partition again
 - [OTHER-533](OTHER-533.md): Views with a constant 0, a CAST or an ifNull of a sum were refused
 - [OTHER-534](OTHER-534.md): Beside a refused view, an ALTER could add a wrong column, and not drop one
+- [OTHER-577](OTHER-577.md): An input table refused an added default that reads another column
 
 ## Faulty checks
 
