@@ -43,3 +43,13 @@ A recorded history of 100 s under random faults had no violation. Two histories 
 - `INSERT ... SELECT` succeeds without a mark while its source lacks voided rows that can return, like the read of [WRONG-206](bugs/WRONG-206.md). That was seen once.
 - A default that reads an `ALIAS` gets code 47, which ClickHouse accepts.
 - Not tried: the zone of a view's defaults in the check of restored deletes, and a stopped Kafka view whose position is truncated.
+
+## The last histories
+
+They ran after the last change to the product, on a tmpfs.
+
+| Check | Seeds | Result |
+| --- | --- | --- |
+| The external load and checker, 200 s each | 62001, 62002, 62004 | No violation |
+| The same | 62003 | **No verdict.** A replica restarted, a coordinator was killed, and another replica returned on an old disk. Shard 1 then waited for `--assume-lost`, which that load never gives. The rule is that of 81409328, and the wait is the known issue "Power loss". |
+| `test/history`, 90 s, with a lost holder | 63001 | No violation |
