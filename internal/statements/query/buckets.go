@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -70,17 +71,29 @@ func (e *Executor) retainStates(ctx context.Context, aggregation *operator.Aggre
 	return nil
 }
 
+// runWithTimeout calls wait, and breaks the handler's stream if that has not returned after timeout.
+func runWithTimeout(stream *peer.Stream, timeout time.Duration, wait func() error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	defer stream.InterruptOnCancel(ctx)()
+	return wait()
+}
+
 func (e *Executor) serveBucket(_ context.Context, request *bucketRequest, stream *peer.Stream) error {
 	buckets := e.leases.findBuckets(request.LeaseID)
 	if buckets == nil {
 		return errcode.New(errcode.NetworkError, "the lease of the query has ended")
 	}
 	return buckets.VisitBlocks(request.Bucket, func(data []byte, rowCount int) error {
-		if err := stream.Send(blockHeader{RowCount: rowCount, SizeBytes: len(data)}); err != nil {
-			return err
-		}
-		_, err := stream.Write(data)
-		return err
+		return runWithTimeout(stream, e.timing.progressTimeout, func() error {
+			if err := stream.Send(blockHeader{RowCount: rowCount, SizeBytes: len(data)}); err != nil {
+				return err
+			}
+			if _, err := stream.Write(data); err != nil {
+				return err
+			}
+			return stream.Flush()
+		})
 	})
 }
 

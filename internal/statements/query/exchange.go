@@ -18,6 +18,9 @@ import (
 // A replica with large states offers them instead of sending them. It becomes a holder: it divides them into buckets on
 // its disk, under a lease. When every shard has finished, one reducer for each bucket reads it from all holders, merges it,
 // and runs the next steps as a shard would. A failed reducer is replaced. A failed holder restarts the statement.
+//
+// Every wait has a timeout. The coordinator waits for a holder or a reducer as for any attempt. A reducer and a holder wait for
+// each other for timing.progressTimeout, and a replica waits for the answer to its offer, or for a renewal, for timing.leaseTimeout.
 
 const (
 	// A replica offers its states if as much from each target would exceed one in offerShare bytes of the coordinator's limit.
@@ -49,10 +52,13 @@ func (d *distribution) enableExchange(aggregate *plan.Aggregate, fields []column
 }
 
 // acceptOffer tells the replica of a how to retain states of the given size. The first offer decides the layout for all.
+// It calls that replica, so the timeouts of a must stay in force.
 func (a *attempt) acceptOffer(size operator.StateSize) (_ retention, err error) {
 	t := a.target
-	a.setDelivering(true)
-	defer a.setDelivering(false)
+	a.mutex.Lock()
+	a.hasWaited = true // A holder has more work than the median target.
+	a.mutex.Unlock()
+	defer a.recordActivity() // The heartbeats that arrive during the call are unread.
 	if a.bucketLease, err = t.acquireLease(a.ctx, a.nodeName); err != nil {
 		return retention{}, err
 	}

@@ -117,12 +117,13 @@ func (e *Executor) newFragmentRun(ctx context.Context, f *fragment, memory *oper
 
 // getStatus is safe for concurrent use.
 func (r *fragmentRun) getStatus() fragmentStatus {
-	if !r.isWaitingForDisk.Load() && (r.isScanned.Load() || r.counters.ComputingCount.Load() > 0) {
+	pendingWriteCount, finishedWriteCount := r.environment.Memory.CountWrites()
+	if !r.isWaitingForDisk.Load() && pendingWriteCount == 0 && (r.isScanned.Load() || r.counters.ComputingCount.Load() > 0) {
 		r.counters.Steps.Add(1) // Work that needs only the CPU is not stuck, and would take as long on another replica.
 	}
 	status := fragmentStatus{
 		IsStarted: r.isStarted.Load(), IsStale: r.isStale.Load(), MayLackRows: r.mayLackRows.Load(), HasWaited: r.hasWaited.Load(),
-		ReadRows: r.counters.ReadRows.Load(), ReadBytes: r.counters.ReadBytes.Load(), Steps: r.counters.Steps.Load(),
+		ReadRows: r.counters.ReadRows.Load(), ReadBytes: r.counters.ReadBytes.Load(), Steps: r.counters.Steps.Load() + finishedWriteCount,
 		RowsBeforeLimit: r.environment.RowsBeforeLimit.Load(), FoundRowCount: r.foundRowCount.Load(),
 	}
 	if state := r.state.Load(); state != nil {

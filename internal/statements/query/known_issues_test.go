@@ -4,12 +4,9 @@ import (
 	"context"
 	"strings"
 	"testing"
-	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/scheduler"
-	"lodestone.example/lodestone.git/internal/replica/peer"
-	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -22,45 +19,6 @@ func TestExpectedFailureLongListIsCompiledWithoutSlot(t *testing.T) {
 		node.executor.scheduler = scheduler.New(0)
 	}
 	c.checkQueryResult("SELECT count() FROM ids WHERE id IN ("+strings.Join(strings.Fields(strings.Repeat("1 2 3 4 5 ", 2000)), ",")+")", "5\n", false)
-}
-
-// HANG-301. The replica has been silent for longer than every timeout.
-func TestExpectedFailureOfferOfFrozenReplicaHasNoTimeout(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 2)
-	c.network.RestartNode(t, "s2r1")
-	hasDeadline := make(chan bool, 1)
-	leaseMethod.Handle(c.network.Servers["s2r1"], func(ctx context.Context, _ *leaseRequest, _ *peer.Stream) error {
-		_, isSet := ctx.Deadline()
-		hasDeadline <- isSet
-		<-t.Context().Done()
-		return t.Context().Err()
-	})
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	lastTime := time.Now().Add(-24 * time.Hour)
-	a := &attempt{candidate: candidate{nodeName: "s2r1"}, ctx: ctx, startTime: lastTime, lastMessageTime: lastTime, lastProgressTime: lastTime}
-	a.target = &target{distribution: &distribution{execution: &execution{Executor: c.nodes["s1r1"].executor, leaseContext: ctx}}}
-	if !a.isStalled() {
-		t.Fatal("the attempt is not stalled before its offer")
-	}
-	finished := make(chan error, 1)
-	go func() {
-		_, err := a.acceptOffer(operator.StateSize{})
-		finished <- err
-	}()
-	select {
-	case err := <-finished:
-		t.Fatalf("the offer has ended with the error %v, expected it to wait", err)
-	case isSet := <-hasDeadline:
-		if isStalled := a.isStalled(); isSet || isStalled {
-			t.Errorf("hasDeadline = %t and isStalled = %t, expected neither", isSet, isStalled)
-		}
-	}
-	cancel()
-	if err := <-finished; err == nil {
-		t.Error("the canceled offer has succeeded")
-	}
 }
 
 // HANG-310. The coordinator has a table of keys for each shard, and those never spill.

@@ -239,10 +239,12 @@ func (r *reporter) serve(ctx context.Context) error {
 		return err
 	}
 	isRetained, err := r.run.offerStates(ctx, aggregation, func(size operator.StateSize) (accepted retention, err error) {
-		if err := r.send(report{Offer: &size}, nil); err != nil {
-			return retention{}, err
-		}
-		err = r.stream.Receive(&accepted)
+		err = runWithTimeout(r.stream, r.run.executor.timing.leaseTimeout, func() error {
+			if err := r.send(report{Offer: &size}, nil); err != nil {
+				return err
+			}
+			return r.stream.Receive(&accepted)
+		})
 		return accepted, err
 	})
 	if isRetained || err != nil {

@@ -79,6 +79,7 @@ func (b *Buckets) VisitBlocks(bucket int, visit func(data []byte, rowCount int) 
 func (a *Aggregation) WriteBuckets(ctx context.Context, layout BucketLayout, nodeMemory *Memory) (*Buckets, error) {
 	buckets := &Buckets{owner: NewMemory(nodeMemory, "", 0)}
 	file := blockFile{TemporaryFile: buckets.owner.NewTemporaryFile(), fields: a.StateFields}
+	file.writer = a.environment.Memory
 	file.blockBytes = max(a.file.blockBytes*rowPartitionCount/max(layout.Count, rowPartitionCount), minimumSpilledBlockBytes)
 	writer := a.environment.newFileWriter(file, a.step.Keys, bucketDepth, layout.Count)
 	defer writer.reservation.Release()

@@ -70,6 +70,7 @@ func (d *Disk) closeFiles(isSelected func(*TemporaryFile) bool) {
 // TemporaryFile is an append-only file that is created by its first write. It is safe for concurrent use.
 type TemporaryFile struct {
 	owner     *Memory
+	writer    *Memory      // Its CountWrites includes the file.
 	create    func() error // It runs once.
 	file      *os.File
 	sizeBytes int64 // Guarded by the mutex of the disk.
@@ -77,7 +78,7 @@ type TemporaryFile struct {
 
 // NewTemporaryFile returns an empty file. Releasing m or one of its ancestors closes it.
 func (m *Memory) NewTemporaryFile() *TemporaryFile {
-	f := &TemporaryFile{owner: m}
+	f := &TemporaryFile{owner: m, writer: m}
 	f.create = sync.OnceValue(func() (err error) {
 		if err := os.MkdirAll(m.disk.directory, 0o750); err != nil {
 			return err
@@ -114,8 +115,19 @@ type Extent struct {
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
+// CountWrites returns how many calls of TemporaryFile.Append are running and have returned, for m and its descendants.
+// They tell a stuck disk from a busy one.
+func (m *Memory) CountWrites() (pendingCount, finishedCount uint64) {
+	finishedCount = m.finishedWriteCount.Load()
+	return m.startedWriteCount.Load() - finishedCount, finishedCount
+}
+
 // Append writes data, or fails if that would exceed the budget of the disk.
 func (f *TemporaryFile) Append(data []byte) (Extent, error) {
+	for m := f.writer; m != nil; m = m.parent {
+		m.startedWriteCount.Add(1)
+		defer m.finishedWriteCount.Add(1)
+	}
 	if err := f.create(); err != nil {
 		return Extent{}, wrapFileError(err)
 	}

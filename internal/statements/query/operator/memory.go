@@ -30,6 +30,8 @@ type Memory struct {
 	hasEnded             atomic.Bool // Release has been called.
 	account              *account    // Set by OpenAccount.
 	arbiter              arbiter     // Used only without a parent.
+
+	startedWriteCount, finishedWriteCount atomic.Uint64 // See CountWrites.
 }
 
 // NewMemory returns a counter whose usage also counts against parent, which can be nil. name says what is
