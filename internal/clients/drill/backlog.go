@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"runtime"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,7 +15,27 @@ import (
 // backlogBatch is one insert of the backlog.
 type backlogBatch struct {
 	workload.Batch
-	body []byte // Nil unless it was encoded in advance.
+	encoding sync.Once
+	body     []byte // Nil before encodeOnce, unless encodeBacklog has set it, and after the batch is saved.
+}
+
+func (b *backlogBatch) encodeOnce(writer *writer) {
+	b.encoding.Do(func() {
+		if b.body == nil {
+			b.body = writer.encodeBody(b.Batch)
+		}
+	})
+}
+
+// listNextIndexes returns, for each index below count, the one that follows it in its share, or count.
+func listNextIndexes(shares [][]int, count int) []int {
+	nextIndexes := slices.Repeat([]int{count}, count)
+	for _, share := range shares {
+		for position := 1; position < len(share); position++ {
+			nextIndexes[share[position-1]] = share[position]
+		}
+	}
+	return nextIndexes
 }
 
 // planBacklog records the batches of the backlog in event time order, in the partition of the live rows unless they are late.

@@ -13,9 +13,11 @@ type baseline struct {
 	fetchedBytes int64
 }
 
+const lagDayIndex = 1 // In listRecentDays.
+
 // listRecentDays returns the partitions that are written while a replica is down.
 func (l *load) listRecentDays() []time.Time {
-	return []time.Time{l.options.getPartitionStart(l.startTime), getDay(l.startTime, lagDayAge)}
+	return []time.Time{l.options.getPartitionStart(l.startTime), lagDayIndex: getDay(l.startTime, lagDayAge)}
 }
 
 func (s *shardLoad) readBaseline(ctx context.Context, index int) error {
@@ -65,20 +67,36 @@ func (s *shardLoad) readStartUsage(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// canMeasureLack reports whether every replica has a baseline, and one has missed at least half of lagRows. Otherwise
+// the baselines differ only by the inserts in flight, which say nothing about what the restore must fetch.
+func canMeasureLack(baselines []baseline, lagRows int) bool {
+	var rowCounts []int64
+	for _, baseline := range baselines {
+		if baseline.partitions == nil {
+			return false
+		}
+		rowCounts = append(rowCounts, baseline.partitions[lagDayIndex].rowCount)
+	}
+	return lagRows > 0 && 2*(slices.Max(rowCounts)-slices.Min(rowCounts)) >= int64(lagRows)
+}
+
 // measureLack compares each replica with the one that has the most rows. It prices the missing rows at the
 // size of that replica's parts after the last block of the other, so a fetch of old rows inside a merged
 // part counts as excess.
 func (s *shardLoad) measureLack(ctx context.Context) error {
+	if !canMeasureLack(s.baselines, s.load.options.LagRows) {
+		return nil
+	}
 	for dayIndex, day := range s.load.listRecentDays() {
 		var largest partSummary
 		var largestNode *Node
 		for index, baseline := range s.baselines {
-			if baseline.partitions != nil && baseline.partitions[dayIndex].rowCount > largest.rowCount {
+			if baseline.partitions[dayIndex].rowCount > largest.rowCount {
 				largest, largestNode = baseline.partitions[dayIndex], s.Nodes[index]
 			}
 		}
 		for _, baseline := range s.baselines {
-			if baseline.partitions == nil || baseline.partitions[dayIndex].rowCount >= largest.rowCount {
+			if baseline.partitions[dayIndex].rowCount >= largest.rowCount {
 				continue
 			}
 			held := baseline.partitions[dayIndex]

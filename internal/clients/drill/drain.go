@@ -38,7 +38,7 @@ func (l *load) runRecovery(ctx context.Context) error {
 	default:
 		l.reporter.addEvent(EventRestore, "the restore is automatic; the clock starts")
 	}
-	l.isClockRunning.Store(true)
+	l.clockPeriod.begin()
 	now := time.Now()
 	var counters recoveryCounters
 	backlogAcknowledged := make(chan struct{})
@@ -76,7 +76,7 @@ func (l *load) runRecovery(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	l.isClockRunning.Store(false)
+	l.clockPeriod.end()
 	usage, peakMemoryBytes := l.coordinators.measure(ctx)
 	l.reporter.update(func(report *Report) {
 		report.Coordinators = CoordinatorResult{
@@ -151,6 +151,7 @@ func (s *shardLoad) runRecovery(ctx context.Context, counters *recoveryCounters,
 			s.reportIfLast(&counters.resumed, EventResume, "writes have resumed; draining the backlog")
 		}
 		s.setStage(stageDrain)
+		s.drainPeriod.begin()
 		s.writer.resetLongestGap()
 		close(resumed)
 		return waitForClose(groupContext, acknowledged)
@@ -212,25 +213,32 @@ func (s *shardLoad) waitForResume(ctx context.Context) error {
 }
 
 // drainBacklog sends the shard's share of the backlog. Each connection sends its batches in event time order,
-// and repeats one until it is saved.
+// and repeats one until it is saved. Its next batch is encoded meanwhile.
 func (s *shardLoad) drainBacklog(ctx context.Context) error {
 	options := s.load.options
-	runConnections := runClosedLoop
+	runConnections, getNextIndex := runClosedLoop, func(index int) int { return index + options.Connections }
 	if options.HasZipfLoaders {
-		runConnections = runZipfShares
+		nextIndexes := listNextIndexes(assignZipfShares(options.Connections, len(s.backlog)), len(s.backlog))
+		runConnections, getNextIndex = runZipfShares, func(index int) int { return nextIndexes[index] }
 	} else if options.allowsAnyShard() {
 		runConnections = runFixedShares
 	}
 	var repeatCount atomic.Int64
 	var unmarkedMutex sync.Mutex
 	var unmarkedLatencies []time.Duration
+	s.result.ConnectionFinishSeconds = make([]float64, options.Connections)
 	err := runConnections(ctx, options.Connections, len(s.backlog), func(ctx context.Context, worker, index int) error {
-		batch := s.backlog[index]
+		batch := &s.backlog[index]
+		batch.encodeOnce(s.writer)
+		if nextIndex := getNextIndex(index); nextIndex < len(s.backlog) {
+			go s.backlog[nextIndex].encodeOnce(s.writer)
+		}
 		rowCount := batch.RowCount
 		route := insertion{nodeIndex: worker, allowsAnyShard: options.allowsAnyShard(), priority: options.BacklogPriority}
 		if err := s.writer.save(ctx, batch.Batch, batch.body, route); err != nil {
 			return err
 		}
+		batch.body = nil
 		s.drainedRows.Add(int64(rowCount))
 		s.load.drainProgress(int64(rowCount))
 		s.load.reporter.updateSample(time.Now(), func(sample *Sample) { sample.BacklogChangeRows -= int64(rowCount) })
@@ -246,6 +254,7 @@ func (s *shardLoad) drainBacklog(ctx context.Context) error {
 			}
 			repeatCount.Add(1)
 		}
+		s.result.ConnectionFinishSeconds[worker] = time.Since(s.clockStart).Round(time.Millisecond).Seconds()
 		return nil
 	})
 	s.result.DrainSeconds, s.result.LongestStallSeconds = time.Since(s.clockStart).Seconds(), s.writer.resetLongestGap().Seconds()
@@ -290,6 +299,7 @@ func (s *shardLoad) waitUntilCurrent(ctx context.Context) error {
 	}
 	s.result.CurrentSeconds = time.Since(s.clockStart).Seconds()
 	s.setStage(stageCurrent)
+	s.drainPeriod.end()
 	s.result.DrainedRows = s.writer.resetSavedRows()
 	usage, peakMemoryBytes := s.meters.measure(ctx)
 	s.result.CPUSeconds, s.result.PeakMemoryBytes = usage.CPUSeconds-s.startUsage.CPUSeconds, peakMemoryBytes

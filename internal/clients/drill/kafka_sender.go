@@ -96,7 +96,8 @@ func (s *kafkaSender) sendLiveRows(ctx context.Context, stop <-chan struct{}) er
 	if rate == 0 {
 		return nil
 	}
-	return runOpenLoop(ctx, time.Now(), time.Duration(batchRows)*time.Second/time.Duration(rate), stop, func(ctx context.Context, index int, _ time.Time) error {
+	interval := time.Duration(batchRows) * time.Second / time.Duration(rate)
+	return runOpenLoop(ctx, time.Now(), interval, s.options.getLiveConcurrency()*s.options.LastShard, stop, func(ctx context.Context, index int, _ time.Time) error {
 		return s.sendNumbered(ctx, index, batchRows)
 	})
 }

@@ -39,9 +39,10 @@ type load struct {
 	// scheduledTime is the start of the current stage according to Options.StartTime.
 	scheduledTime time.Time
 	addedColumn   string
-	// isClockRunning is true from the restore until all of the generator's shards are current.
-	isClockRunning atomic.Bool
-	drainProgress  func(rowCount int64)
+	// clockPeriod lasts from the restore until all of the generator's shards are current.
+	clockPeriod           period
+	outstandingQueryCount atomic.Int64 // Of campaign queries.
+	drainProgress         func(rowCount int64)
 	// drainBarrier ends with the last generator's backlog, and insertBarrier with its live inserts.
 	drainBarrier, insertBarrier *barrier
 }
@@ -68,8 +69,8 @@ type shardLoad struct {
 	startUsage Usage
 	// drainedRows counts the acknowledged rows of the backlog.
 	drainedRows atomic.Int64
-
-	outstandingQueryCount atomic.Int64 // Of campaign queries.
+	// drainPeriod is the time in stageDrain.
+	drainPeriod period
 }
 
 func (s *shardLoad) getStage() stage { return stage(s.stage.Load()) }
@@ -156,6 +157,8 @@ func (l *load) run(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	// An overloaded node can have failed the last samples.
+	l.listMeters().measure(ctx)
 	// Verify can follow at once, and needs shards that no generator still inserts into.
 	return l.insertBarrier.leaveAndWait(ctx)
 }

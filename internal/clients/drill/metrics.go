@@ -5,12 +5,14 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/foundation/cores"
 )
 
 const (
@@ -25,6 +27,7 @@ type Usage struct {
 	RegistryTransactions, RegistryBytes float64
 	RegistryAppends                     float64
 	LeaderChanges                       float64 // Of etcd, as seen by a coordinator.
+	EpochChanges                        float64 // The epochs that a node has started as the leader of a table.
 }
 
 func (u Usage) addScaled(other Usage, factor float64) Usage {
@@ -34,6 +37,7 @@ func (u Usage) addScaled(other Usage, factor float64) Usage {
 		RegistryBytes:        u.RegistryBytes + factor*other.RegistryBytes,
 		RegistryAppends:      u.RegistryAppends + factor*other.RegistryAppends,
 		LeaderChanges:        u.LeaderChanges + factor*other.LeaderChanges,
+		EpochChanges:         u.EpochChanges + factor*other.EpochChanges,
 	}
 }
 
@@ -86,6 +90,8 @@ func (m *Metrics) addLine(line string) {
 		m.RegistryTransactions += value
 	case "lodestone_registry_written_bytes_total":
 		m.RegistryBytes += value
+	case "lodestone_epoch_changes_total":
+		m.EpochChanges += value
 	case "etcd_server_leader_changes_seen_total":
 		m.LeaderChanges = value
 	case "etcd_mvcc_db_total_size_in_bytes":
@@ -131,11 +137,24 @@ func (m *meter) sample(ctx context.Context) {
 	m.reporter.updateSample(time.Now(), func(sample *Sample) {
 		update := Sample{CPUSeconds: change.CPUSeconds, RegistrySizeBytes: current.RegistrySizeBytes, RegistryAppends: int64(change.RegistryAppends)}
 		if m.node != nil {
-			update.NodeMemoryBytes = current.MemoryBytes
+			update.NodeMemoryBytes, update.LeaderChanges = current.MemoryBytes, int64(change.EpochChanges)
 		} else {
 			update.CoordinatorCPUSeconds = change.CPUSeconds
 		}
 		sample.add(update)
+	})
+}
+
+// sampleGenerator records the share of its cores that this process uses in each second, until stop is closed.
+func (r *reporter) sampleGenerator(ctx context.Context, stop <-chan struct{}) error {
+	lastTime, lastCPUTime := time.Now(), cores.GetProcessCPUTime()
+	start := lastTime.Truncate(sampleInterval).Add(2 * sampleInterval)
+	return runOpenLoop(ctx, start, sampleInterval, 1, stop, func(_ context.Context, _ int, scheduledTime time.Time) error {
+		now, cpuTime := time.Now(), cores.GetProcessCPUTime()
+		utilization := divide((cpuTime - lastCPUTime).Seconds(), now.Sub(lastTime).Seconds()*float64(runtime.GOMAXPROCS(0)))
+		r.updateSample(scheduledTime.Add(-sampleInterval), func(sample *Sample) { sample.GeneratorUtilization = utilization })
+		lastTime, lastCPUTime = now, cpuTime
+		return nil
 	})
 }
 

@@ -82,6 +82,12 @@ type Options struct {
 	QueriesPerSecond  float64 `json:"queries_per_second"` // For the whole cluster.
 	// CampaignQueriesPerSecond is for the whole cluster too. Each shard adds one share.
 	CampaignQueriesPerSecond float64 `json:"campaign_queries_per_second,omitempty"`
+	// BurstQueriesPerSecond are further campaign queries for BurstDuration, from BurstStart after the start of the live load.
+	BurstQueriesPerSecond float64       `json:"burst_queries_per_second,omitempty"`
+	BurstStart            time.Duration `json:"burst_start,omitempty"`
+	BurstDuration         time.Duration `json:"burst_duration,omitempty"`
+	// CampaignQueryAttempts limits the attempts of one campaign query.
+	CampaignQueryAttempts int `json:"campaign_query_attempts,omitempty"`
 	// HasRollup adds a projection by campaign and minute, which the clock and the check include. The traffic panel then shows one campaign.
 	HasRollup bool `json:"has_rollup,omitempty"`
 	// SecondTable adds small inserts into a table that a wipe does not damage.
@@ -134,7 +140,7 @@ func DefaultOptions() Options {
 		Table: "events", Seed: 1, FirstShard: 1, LastShard: 1, Routing: RoutingBalanced,
 		Source: SourceHTTP, Kafka: KafkaOptions{Format: "JSONEachRow", IsCompressed: true, PartitionsPerShard: 8},
 		SeedParts: 2400, SeedPartRows: 100,
-		LiveRowsPerSecond: 10_000, LiveBatchRows: 1000, QueriesPerSecond: 2,
+		LiveRowsPerSecond: 10_000, LiveBatchRows: 1000, QueriesPerSecond: 2, CampaignQueryAttempts: 3,
 		LagRows: 300_000, BacklogRows: 2_000_000, BacklogBatchRows: 10_000, Connections: 8, RetryFraction: 0.05, LateHours: 2160,
 		Loss: LossWipe, ManualRestore: true, FaultDuration: 3 * time.Second,
 		SteadyDuration: 2 * time.Second, DegradedDuration: time.Second, OutageDuration: time.Second,
@@ -164,6 +170,11 @@ func (o Options) validate(shardCount int, controlsProcesses bool) error {
 		return fmt.Errorf("an insert must not have more than %d rows", workload.MaxBatchRows)
 	case min(o.SeedParts, o.LiveRowsPerSecond, o.LagRows, o.BacklogRows) < 0 || min(o.QueriesPerSecond, o.CampaignQueriesPerSecond, o.RetryFraction) < 0 || o.ProbeInterval < 0:
 		return errors.New("counts, rates, the probe interval and the retry fraction must not be negative")
+	case o.BurstQueriesPerSecond < 0 || o.BurstStart < 0 || o.BurstQueriesPerSecond > 0 && o.BurstDuration <= 0:
+		return fmt.Errorf("burst query rate %g and burst start %s must not be negative, and burst duration %s must be positive",
+			o.BurstQueriesPerSecond, o.BurstStart, o.BurstDuration)
+	case o.hasCampaignQueries() && o.CampaignQueryAttempts < 1:
+		return fmt.Errorf("campaign query attempts %d must be at least 1", o.CampaignQueryAttempts)
 	case !(o.LateFraction >= 0 && o.LateFraction <= 1) || o.hasLateRows() && (o.LateHours < 1 || o.LateHours > maxLateHours):
 		return fmt.Errorf("late fraction %v must be from 0 to 1, and late hours %d from 1 to %d", o.LateFraction, o.LateHours, maxLateHours)
 	case !slices.Contains([]Loss{LossWipe, LossRollback, LossErase, LossColdStart, LossExternal, LossNone}, o.Loss):
@@ -190,6 +201,10 @@ func (o Options) allowsAnyShard() bool { return o.Routing != RoutingShard }
 
 func (o Options) selectsShard(number int) bool {
 	return o.FirstShard <= number && number <= o.LastShard
+}
+
+func (o Options) hasCampaignQueries() bool {
+	return o.CampaignQueriesPerSecond > 0 || o.BurstQueriesPerSecond > 0
 }
 
 func (o Options) isPrimary() bool { return o.FirstShard == 1 }

@@ -7,17 +7,25 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/workload"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
-// A campaign query is unanswered after maximumCampaignRefusals refusals for overload, or if those of maximumOutstandingSeconds are
-// outstanding when it is due. It counts in the percentiles with at least unansweredQueryLatency.
 const (
-	maximumCampaignRefusals   = 3
-	maximumOutstandingSeconds = 5
-	unansweredQueryLatency    = 15 * time.Second
+	// maxOutstandingQueries limits the campaign queries of one generator. Each holds a connection with about 100 KiB.
+	// A query ends after Options.AttemptTimeout, so with 15 s the limit cannot apply below 546 queries per second and generator.
+	maxOutstandingQueries = 8192
+	// clientTimeoutName replaces the name of an error code for an attempt that the drill has ended.
+	clientTimeoutName = "CLIENT_TIMEOUT"
 )
+
+// getDashboardConcurrency allows the dashboard queries of one attempt timeout, within maxOutstandingQueries.
+func (o Options) getDashboardConcurrency() int {
+	return 1 + int(min(o.QueriesPerSecond*o.AttemptTimeout.Seconds(), maxOutstandingQueries))
+}
 
 // runDashboardQuery sends the traffic panel and the campaign report in turn, through a different shard each time.
 func (l *load) runDashboardQuery(ctx context.Context, index int, scheduledTime time.Time) error {
@@ -28,43 +36,89 @@ func (l *load) runDashboardQuery(ctx context.Context, index int, scheduledTime t
 	} else if l.options.HasRollup {
 		statement = workload.BuildCampaignPanelQuery(table, rand.Uint32(), workload.LivePanel, scheduledTime)
 	}
-	return l.shards[index%len(l.shards)].measureQuery(ctx, index/2, math.MaxInt, statement, scheduledTime, steadyQueryLatency, drainQueryLatency)
+	shard := l.shards[index%len(l.shards)]
+	_, err := shard.queryFrom(ctx, index/2, client.RetryPolicy{Timeout: l.options.Timeout, AttemptTimeout: l.options.AttemptTimeout}, statement)
+	if err != nil && l.options.hasCampaignQueries() && ctx.Err() == nil {
+		// The load must outlast an overload, whose inserts are then verified.
+		l.reporter.warnOnce("dashboard "+getErrorName(err), "a dashboard query has failed: %v", err)
+		return nil
+	}
+	if err == nil && l.clockPeriod.contains(scheduledTime) {
+		l.reporter.addLatency(drainQueryLatency, scheduledTime)
+	} else if err == nil && shard.getStage() == stageSteady {
+		l.reporter.addLatency(steadyQueryLatency, scheduledTime)
+	}
+	return err
+}
+
+// startCampaignQueries sends this generator's part of queriesPerSecond from startTime until stop is closed.
+func (l *load) startCampaignQueries(ctx context.Context, group *errgroup.Group, queriesPerSecond float64, startTime time.Time, stop <-chan struct{}) {
+	if queriesPerSecond == 0 {
+		return
+	}
+	spacing := float64(time.Second) / queriesPerSecond
+	interval := time.Duration(spacing * float64(len(l.target.Shards)))
+	for _, shard := range l.shards {
+		start := startTime.Add(time.Duration(spacing * float64(shard.Number-1)))
+		// A late query would not be offered at its rate, so runCampaignQuery applies the limit and counts what it omits.
+		group.Go(func() error { return runOpenLoop(ctx, start, interval, math.MaxInt32, stop, shard.runCampaignQuery) })
+	}
+}
+
+// startBurst sends further campaign queries from startTime, until Options.BurstDuration has passed or stop is closed.
+func (l *load) startBurst(ctx context.Context, group *errgroup.Group, startTime time.Time, stop <-chan struct{}) {
+	burstStop := make(chan struct{})
+	l.startCampaignQueries(ctx, group, l.options.BurstQueriesPerSecond, startTime, burstStop)
+	group.Go(func() error {
+		defer close(burstStop)
+		select {
+		case <-time.After(time.Until(startTime.Add(l.options.BurstDuration))):
+		case <-stop:
+		case <-ctx.Done():
+		}
+		return nil
+	})
 }
 
 // runCampaignQuery sends a panel of one random campaign through the nodes of s. Of ten, two show a day and one a month.
+// Its failures are measurements, so they neither end the load nor make the balancer of the inserts avoid a node.
 func (s *shardLoad) runCampaignQuery(ctx context.Context, index int, scheduledTime time.Time) error {
+	options, reporter := s.load.options, s.load.reporter
+	defer s.load.outstandingQueryCount.Add(-1)
+	if s.load.outstandingQueryCount.Add(1) > maxOutstandingQueries {
+		reporter.updateSample(scheduledTime, func(sample *Sample) { sample.Queries.UnsentCount++; sample.Queries.UnansweredCount++ })
+		return nil
+	}
 	panel := workload.LivePanel
 	if draw := rand.IntN(10); draw == 0 {
 		panel = workload.MonthPanel
 	} else if draw <= 2 {
 		panel = workload.DayPanel
 	}
-	statement := workload.BuildCampaignPanelQuery(s.load.options.getTable()+"_all", rand.Uint32(), panel, scheduledTime)
-	options, isDraining := s.load.options, s.load.isClockRunning.Load()
-	rate := options.CampaignQueriesPerSecond / float64(len(s.load.target.Shards))
-	defer s.outstandingQueryCount.Add(-1)
-	if float64(s.outstandingQueryCount.Add(1)) <= maximumOutstandingSeconds*(rate+1) {
-		err := s.measureQuery(ctx, index, maximumCampaignRefusals, statement, scheduledTime, steadyCampaignQueryLatency, drainCampaignQueryLatency)
-		if !errors.Is(err, errRefused) {
-			return err
+	statement := workload.BuildCampaignPanelQuery(options.getTable()+"_all", rand.Uint32(), panel, scheduledTime)
+	reporter.updateSample(time.Now(), func(sample *Sample) { sample.Queries.OfferedCount++ })
+	ctx, cancel := context.WithDeadline(ctx, scheduledTime.Add(options.AttemptTimeout))
+	defer cancel()
+	isAnswered := false
+	_ = client.Retry(ctx, client.RetryPolicy{MaxDelay: 200 * time.Millisecond}, func(ctx context.Context, attemptIndex int) error {
+		attemptStart := time.Now()
+		reporter.updateSample(attemptStart, func(sample *Sample) { sample.Queries.AttemptCount++ })
+		_, err := s.chooseNode(index+attemptIndex).Client.Query(ctx, statement)
+		if isAnswered = err == nil; !isAnswered {
+			reporter.recordFailedQuery(attemptStart, err)
 		}
-	}
-	s.load.reporter.addLatency(unansweredCampaignQueryLatency, scheduledTime)
-	if isDraining {
-		s.load.reporter.addLatency(drainCampaignQueryLatency, scheduledTime.Add(-max(options.AttemptTimeout, unansweredQueryLatency)))
-	}
+		if attemptIndex+1 == options.CampaignQueryAttempts {
+			return nil
+		}
+		return err
+	})
+	reporter.recordQueryOutcome(scheduledTime, isAnswered)
 	return nil
 }
 
-// measureQuery records the latency of statement under steadyName or drainName, unless it runs in another stage.
-func (s *shardLoad) measureQuery(ctx context.Context, nodeIndex, maximumRefusals int, statement string, scheduledTime time.Time, steadyName, drainName string) error {
-	policy := client.RetryPolicy{Timeout: s.load.options.Timeout, AttemptTimeout: s.load.options.AttemptTimeout}
-	isDraining := s.load.isClockRunning.Load()
-	_, err := s.queryFrom(ctx, nodeIndex, maximumRefusals, policy, statement)
-	if err == nil && isDraining {
-		s.load.reporter.addLatency(drainName, scheduledTime)
-	} else if err == nil && s.getStage() == stageSteady {
-		s.load.reporter.addLatency(steadyName, scheduledTime)
+func getErrorName(err error) string {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return clientTimeoutName
 	}
-	return err
+	return errcode.Get(err).String()
 }

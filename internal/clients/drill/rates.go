@@ -19,12 +19,14 @@ func (r secondRange) intersect(start, end int64) secondRange {
 	return secondRange{max(r.start, start), min(r.end, end)}
 }
 
+func (r secondRange) contains(unixTime int64) bool { return r.start <= unixTime && unixTime < r.end }
+
 func (r secondRange) countSeconds() int64 { return max(r.end-r.start, 0) }
 
 func (r secondRange) computeRowRate(series []Sample) float64 {
 	var rowCount int64
 	for _, sample := range series {
-		if r.start <= sample.UnixTime && sample.UnixTime < r.end {
+		if r.contains(sample.UnixTime) {
 			rowCount += sample.Rows
 		}
 	}
@@ -50,15 +52,21 @@ func findFullDrain(series []Sample) secondRange {
 
 func roundUpToSecond(t time.Time) int64 { return t.Add(time.Second - time.Nanosecond).Unix() }
 
+// findResumedDrain returns the part of findFullDrain after the last shard has resumed.
+func findResumedDrain(report *Report) secondRange {
+	drain := findFullDrain(report.Series)
+	for _, event := range report.Timeline {
+		if event.Kind == EventResume {
+			drain.start = max(drain.start, roundUpToSecond(event.Time))
+		}
+	}
+	return drain
+}
+
 // computeFaultRates takes the healthy rate from when the last shard has resumed until the next fault.
 func computeFaultRates(report *Report) FaultRates {
 	drain := findFullDrain(report.Series)
-	healthy := drain
-	for _, event := range report.Timeline {
-		if event.Kind == EventResume {
-			healthy.start = max(healthy.start, roundUpToSecond(event.Time))
-		}
-	}
+	healthy := findResumedDrain(report)
 	var rates FaultRates
 	for _, event := range report.Timeline {
 		if event.Kind != EventFault {

@@ -24,6 +24,8 @@ type Report struct {
 	Options   Options       `json:"options"`
 	Timeline  []Event       `json:"timeline"`
 	Shards    []ShardResult `json:"shards"`
+	// LiveStartTime is the scheduled start of the steady stage.
+	LiveStartTime time.Time `json:"live_start_time,omitzero"`
 	// Coordinators is set by the generator of shard 1.
 	Coordinators CoordinatorResult `json:"coordinators"`
 	Kafka        *KafkaResult      `json:"kafka,omitempty"`
@@ -38,14 +40,11 @@ type Report struct {
 
 // The keys of Report.Latencies.
 const (
-	steadyInsertLatency            = "live_insert_steady"
-	drainInsertLatency             = "live_insert_drain"
-	secondTableInsertLatency       = "second_table_insert"
-	steadyQueryLatency             = "query_steady"
-	drainQueryLatency              = "query_drain"
-	steadyCampaignQueryLatency     = "campaign_query_steady"
-	drainCampaignQueryLatency      = "campaign_query_drain"
-	unansweredCampaignQueryLatency = "campaign_query_unanswered"
+	steadyInsertLatency      = "live_insert_steady"
+	drainInsertLatency       = "live_insert_drain"
+	secondTableInsertLatency = "second_table_insert"
+	steadyQueryLatency       = "query_steady"
+	drainQueryLatency        = "query_drain"
 )
 
 // Verified counts what Verify compared, summed over replicas.
@@ -91,6 +90,9 @@ type Sample struct {
 	// RegistryAppends counts the transactions that appended to a log. Each carries one or more inserts or merges.
 	RegistryAppends       int64   `json:"registry_appends"`
 	CoordinatorCPUSeconds float64 `json:"coordinator_cpu_seconds"`
+	// GeneratorUtilization is the CPU time of the busiest generator, as a share of its cores.
+	GeneratorUtilization float64 `json:"generator_utilization"`
+	Traffic
 }
 
 // ShardResult holds the measurements of one shard. Times count from the start of the clock: the restore
@@ -109,22 +111,25 @@ type ShardResult struct {
 	LongestStallSeconds float64 `json:"longest_stall_seconds"` // Between two acknowledgements in the drain.
 	LongestWaitSeconds  float64 `json:"longest_wait_seconds"`  // For one batch, until the end of the drain.
 	// RegistryTransactions and RegistryBytes cover RestoreSeconds, without the log appends of inserts and merges.
-	RegistryTransactions int64   `json:"registry_transactions"`
-	RegistryBytes        int64   `json:"registry_bytes"`
-	LackedRows           int64   `json:"lacked_rows"`
-	LackedBytes          int64   `json:"lacked_bytes"`
-	FetchedBytes         int64   `json:"fetched_bytes"`
-	DrainedRows          int64   `json:"drained_rows"` // Backlog and live rows until CurrentSeconds.
-	RepeatedInserts      int64   `json:"repeated_inserts"`
-	UnmarkedRepeats      int64   `json:"unmarked_repeats"`     // Answered without the duplicate header.
-	MinUnmarkedSeconds   float64 `json:"min_unmarked_seconds"` // The lowest latency of those, or 0.
-	CPUSeconds           float64 `json:"cpu_seconds"`          // Of the three nodes until CurrentSeconds.
+	RegistryTransactions int64 `json:"registry_transactions"`
+	RegistryBytes        int64 `json:"registry_bytes"`
+	// LackedRows and LackedBytes are 0 unless every replica was read before the restore, and one had missed the lag rows.
+	LackedRows         int64   `json:"lacked_rows"`
+	LackedBytes        int64   `json:"lacked_bytes"`
+	FetchedBytes       int64   `json:"fetched_bytes"`
+	DrainedRows        int64   `json:"drained_rows"` // Backlog and live rows until CurrentSeconds.
+	RepeatedInserts    int64   `json:"repeated_inserts"`
+	UnmarkedRepeats    int64   `json:"unmarked_repeats"`     // Answered without the duplicate header.
+	MinUnmarkedSeconds float64 `json:"min_unmarked_seconds"` // The lowest latency of those, or 0.
+	CPUSeconds         float64 `json:"cpu_seconds"`          // Of the three nodes until CurrentSeconds.
 	// StoredRows, StoredBytes and StoredParts describe the backlog's partition on one replica at CurrentSeconds.
 	StoredRows      int64 `json:"stored_rows"`
 	StoredBytes     int64 `json:"stored_bytes"`
 	StoredParts     int64 `json:"stored_parts"`
 	LateParts       int64 `json:"late_parts,omitempty"` // In all partitions of the late rows, on that replica.
 	PeakMemoryBytes int64 `json:"peak_memory_bytes"`    // The largest resident set of a node, sampled each second.
+	// ConnectionFinishSeconds has the time of the last acknowledgement to each connection of the backlog.
+	ConnectionFinishSeconds []float64 `json:"connection_finish_seconds,omitempty"`
 	// Stalls lists the gaps of at least two intervals between the acknowledgements of the shard's probes.
 	Stalls []Stall `json:"stalls,omitempty"`
 }
@@ -159,6 +164,7 @@ func MergeReports(reports ...*Report) *Report {
 		result.Verified.BatchCount += report.Verified.BatchCount
 		result.Verified.RowCount += report.Verified.RowCount
 		result.Coordinators = cmp.Or(result.Coordinators, report.Coordinators)
+		result.LiveStartTime = cmp.Or(result.LiveStartTime, report.LiveStartTime)
 		result.Kafka = cmp.Or(result.Kafka, report.Kafka)
 		result.QueuedInsertCount += report.QueuedInsertCount
 		for name, count := range report.InsertErrors {
@@ -194,12 +200,14 @@ func listUnverifiedShards(reports []*Report) []int {
 }
 
 func (s *Sample) add(other Sample) {
+	s.Traffic.add(other.Traffic)
 	s.Rows += other.Rows
 	s.BacklogChangeRows += other.BacklogChangeRows
 	s.FailedAttempts += other.FailedAttempts
 	s.CPUSeconds += other.CPUSeconds
 	s.RegistryAppends += other.RegistryAppends
 	s.CoordinatorCPUSeconds += other.CoordinatorCPUSeconds
+	s.GeneratorUtilization = max(s.GeneratorUtilization, other.GeneratorUtilization)
 	s.NodeMemoryBytes = max(s.NodeMemoryBytes, other.NodeMemoryBytes)
 	s.RegistrySizeBytes = max(s.RegistrySizeBytes, other.RegistrySizeBytes)
 }
@@ -211,6 +219,8 @@ type reporter struct {
 	mutex   sync.Mutex
 	report  Report
 	samples map[int64]*Sample
+	// warnings has the keys of warnOnce.
+	warnings sync.Map
 }
 
 func newReporter(options Options) *reporter {
@@ -251,6 +261,13 @@ func (r *reporter) addInterval(kind EventKind, endTime time.Time, text string) {
 	})
 }
 
+// warnOnce adds a warning to the timeline, unless it has one with the same key.
+func (r *reporter) warnOnce(key, format string, arguments ...any) {
+	if _, isRepeat := r.warnings.LoadOrStore(key, true); !isRepeat {
+		r.addEvent(EventStep, "warning: "+format, arguments...)
+	}
+}
+
 func (r *reporter) addViolation(format string, arguments ...any) {
 	r.addViolations([]string{fmt.Sprintf(format, arguments...)})
 }
@@ -271,7 +288,10 @@ func (r *reporter) getQueuedInsertCount() (count int) {
 
 func (r *reporter) countInsertError(err error) {
 	r.update(func(report *Report) { report.InsertErrors[errcode.Get(err).String()]++ })
-	r.updateSample(time.Now(), func(sample *Sample) { sample.FailedAttempts++ })
+	r.updateSample(time.Now(), func(sample *Sample) {
+		sample.FailedAttempts++
+		addCount(&sample.InsertErrors, errcode.Get(err).String(), 1)
+	})
 }
 
 // startProgress returns a function that adds completed work to step.
@@ -297,6 +317,7 @@ func (r *reporter) finish() *Report {
 		sample := *r.samples[unixTime]
 		backlogRows += sample.BacklogChangeRows
 		sample.BacklogRows = backlogRows
+		sample.computePercentiles()
 		report.Series = append(report.Series, sample)
 	}
 	report.Figures = computeFigures(&report)

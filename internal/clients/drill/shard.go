@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -70,14 +69,11 @@ func (n *Node) query(ctx context.Context, timeout time.Duration, statement strin
 
 // query runs statement on any of the shard's nodes, with retries.
 func (s *Shard) query(ctx context.Context, timeout time.Duration, statement string) (string, error) {
-	return s.queryFrom(ctx, 0, math.MaxInt, client.RetryPolicy{Timeout: timeout}, statement)
+	return s.queryFrom(ctx, 0, client.RetryPolicy{Timeout: timeout}, statement)
 }
 
-var errRefused = errors.New("the nodes have refused the query for overload")
-
 // queryFrom is query with the index of the first node to try. policy.Timeout also ends an attempt in progress.
-// It returns errRefused after maximumRefusals attempts with code 202.
-func (s *Shard) queryFrom(ctx context.Context, nodeIndex, maximumRefusals int, policy client.RetryPolicy, statement string) (string, error) {
+func (s *Shard) queryFrom(ctx context.Context, nodeIndex int, policy client.RetryPolicy, statement string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, policy.Timeout)
 	defer cancel()
 	var node *Node
@@ -86,17 +82,9 @@ func (s *Shard) queryFrom(ctx context.Context, nodeIndex, maximumRefusals int, p
 	err := client.Retry(ctx, policy, func(ctx context.Context, attemptIndex int) (err error) {
 		node = s.chooseNode(nodeIndex + attemptIndex)
 		text, err = node.Client.Query(ctx, statement)
-		if node.recordError(err); errcode.Is(err, errcode.TooManySimultaneousQueries) {
-			maximumRefusals--
-		}
-		if maximumRefusals == 0 {
-			return nil
-		}
+		node.recordError(err)
 		return err
 	})
-	if maximumRefusals == 0 {
-		return "", errRefused
-	}
 	if err != nil {
 		return "", fmt.Errorf("run %.100q on %s: %w", statement, node.Name, err)
 	}

@@ -61,7 +61,7 @@ func (s *shardLoad) runProbes(ctx context.Context, resumed, stop <-chan struct{}
 		return err
 	}
 	recorder := stallRecorder{minDuration: 2 * interval, acknowledgedAt: time.Now()}
-	err := runOpenLoop(ctx, time.Now(), interval, stop, func(ctx context.Context, index int, scheduledTime time.Time) error {
+	err := runOpenLoop(ctx, time.Now(), interval, maxConcurrentProbes, stop, func(ctx context.Context, index int, scheduledTime time.Time) error {
 		err := s.writer.insert(ctx, insertion{rowCount: probeRows, startTime: scheduledTime, nodeIndex: index, isProbe: true})
 		if err == nil {
 			recorder.recordAcknowledgement(time.Now())

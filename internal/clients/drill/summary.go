@@ -44,6 +44,9 @@ func (r *Report) WriteSummary(w io.Writer) error {
 		}
 		text.WriteString("The targets apply to the reference drill (--reference).\n\n")
 	}
+	if r.Options.hasCampaignQueries() {
+		text.WriteString(r.formatOverload())
+	}
 	if r.Kafka != nil {
 		text.WriteString(r.Kafka.formatSummary())
 	}
@@ -114,6 +117,7 @@ func (r *Report) listFigureRows() []figureRow {
 		{"The same after a fault", f.ReturnStallSeconds, "%.2f s", "2 s", "0.5 s"},
 		{"Peak memory of a node", float64(f.PeakNodeMemoryBytes) / 1e6, "%.0f MB", "2000 MB", ""},
 		{"Peak memory of a coordinator", float64(r.Coordinators.PeakMemoryBytes) / 1e6, "%.0f MB", "", ""},
+		{"CPU use of the busiest generator in the drain", 100 * f.DrainGeneratorUtilization, "%.0f%%", "", ""},
 		{"etcd leader changes from the restore", float64(r.Coordinators.LeaderChanges), "%.0f", "", ""},
 	}
 }

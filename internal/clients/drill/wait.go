@@ -85,22 +85,50 @@ func runFixedShares(ctx context.Context, workerCount, count int, action func(ctx
 	return group.Wait()
 }
 
-// runOpenLoop starts action once per interval from start, whether or not earlier calls have returned, until
-// stop is closed. It then waits for the calls in progress. Latency counts from scheduledTime, so a slow
-// server cannot hide behind a slow client.
-func runOpenLoop(ctx context.Context, start time.Time, interval time.Duration, stop <-chan struct{},
+// runOpenLoop starts action once per interval from start, whether or not earlier calls have returned. While maxConcurrency
+// calls are running, the next ones wait in order, without any memory of their own. When stop is closed, it completes every call
+// that was due by then. Latency counts from scheduledTime, so a slow server cannot hide behind a slow client.
+func runOpenLoop(ctx context.Context, start time.Time, interval time.Duration, maxConcurrency int, stop <-chan struct{},
 	action func(ctx context.Context, index int, scheduledTime time.Time) error,
 ) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for index := 0; ; index++ {
-		scheduledTime := start.Add(time.Duration(index) * interval)
-		select {
-		case <-time.After(time.Until(scheduledTime)):
-			group.Go(func() error { return action(ctx, index, scheduledTime) })
-		case <-stop:
+	semaphore := make(chan struct{}, maxConcurrency)
+	var dueSemaphore chan<- struct{} // Nil until the next call is due.
+	var stopTime time.Time
+	timer := time.NewTimer(time.Until(start))
+	defer timer.Stop()
+	for nextIndex := 0; ; {
+		index, scheduledTime := nextIndex, start.Add(time.Duration(nextIndex)*interval)
+		if !stopTime.IsZero() && scheduledTime.After(stopTime) {
 			return group.Wait()
+		}
+		select {
+		case <-timer.C:
+			dueSemaphore = semaphore
+		case dueSemaphore <- struct{}{}:
+			group.Go(func() error {
+				defer func() { <-semaphore }()
+				return action(ctx, index, scheduledTime)
+			})
+			nextIndex, dueSemaphore = index+1, nil
+			timer.Reset(time.Until(scheduledTime.Add(interval)))
+		case <-stop:
+			stop, stopTime = nil, time.Now()
 		case <-ctx.Done():
 			return group.Wait()
 		}
 	}
+}
+
+// period is a time range whose ends are recorded as they pass. It is safe for concurrent use.
+type period struct{ startTime, endTime atomic.Pointer[time.Time] }
+
+func (p *period) begin() { p.startTime.Store(new(time.Now())) }
+
+func (p *period) end() { p.endTime.Store(new(time.Now())) }
+
+// contains requires a pastTime that is not in the future.
+func (p *period) contains(pastTime time.Time) bool {
+	startTime, endTime := p.startTime.Load(), p.endTime.Load()
+	return startTime != nil && !pastTime.Before(*startTime) && (endTime == nil || pastTime.Before(*endTime))
 }

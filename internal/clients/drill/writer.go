@@ -58,6 +58,8 @@ type insertion struct {
 	priority  int // The setting of that name.
 	// isProbe excludes the acknowledgement from longestGap, which describes the clients.
 	isProbe bool
+	// isLive marks a live insert, which was scheduled for the end of its event times.
+	isLive bool
 	// acceptsRefusal, if not nil, says whether a refusal with code 242 ends the retries.
 	acceptsRefusal func() bool
 }
@@ -71,7 +73,7 @@ func (w *writer) insert(ctx context.Context, insertion insertion) error {
 	return w.save(ctx, batch, nil, insertion)
 }
 
-// save is insert for a batch from addBatch. body is its encoding, or nil.
+// save is insert for a batch from addBatch. body is its encoding, which save then owns, or nil.
 func (w *writer) save(ctx context.Context, batch workload.Batch, body []byte, insertion insertion) error {
 	mayBeSaved := false
 	err := w.send(ctx, batch, body, insertion, func(result client.Result, err error) error {
@@ -97,6 +99,9 @@ func (w *writer) save(ctx context.Context, batch workload.Batch, body []byte, in
 	w.setOutcome(batch, outcome)
 	if outcome == Saved && !insertion.isProbe {
 		w.recordGap()
+	}
+	if outcome == Saved && insertion.isLive {
+		w.reporter.recordLiveInsert(insertion.startTime.Add(insertion.duration), batch.RowCount)
 	}
 	return err
 }
@@ -139,17 +144,16 @@ func (w *writer) repeatSavedBatch(ctx context.Context, insertion insertion) (isM
 func (w *writer) send(ctx context.Context, batch workload.Batch, body []byte, insertion insertion,
 	inspect func(client.Result, error) error,
 ) error {
-	hasFailed := false
+	hasFailed, isDuplicate := false, false
 	if body == nil {
-		encoder := w.encoders.Get().(*encoder)
-		body = encoder.encode(batch)
-		defer func() {
-			// After an early error response, the HTTP transport can still be reading the body.
-			if !hasFailed {
-				w.encoders.Put(encoder)
-			}
-		}()
+		body = w.encodeBody(batch)
 	}
+	defer func() {
+		// After an early error response, the HTTP transport can still be reading the body. It can also after the answer to a duplicate.
+		if !hasFailed && !isDuplicate {
+			bodyPool.Put(&body)
+		}
+	}()
 	request := w.buildRequest(batch, body, insertion)
 	options := w.reporter.options
 	policy := client.RetryPolicy{
@@ -178,6 +182,7 @@ func (w *writer) send(ctx context.Context, batch workload.Batch, body []byte, in
 			node.recordError(err)
 			w.reporter.countInsertError(err)
 		}
+		isDuplicate = result.Duplicate
 		return inspect(result, err)
 	})
 	if err != nil {
