@@ -29,7 +29,7 @@ A projection no longer answers for the few zones in which it was right without t
 
 **A choice.** The exact cast first made a target's `day DEFAULT toDate(hour)` read the column's zone, unlike ClickHouse and v0.4. [WRONG-530](WRONG-530.md) reversed that.
 
-**Left.** The function `sum` wraps at 64 bits, as in ClickHouse, so a view that passes 2^63 within one archive stores the wrapped total without an error. An archive that failed instead could never finish. See [WRONG-532](WRONG-532.md).
+**Left.** The function `sum` wraps at 64 bits, as in ClickHouse, so a view that passes 2^63 within one archive stores the wrapped total without an error. An archive that failed instead could never finish. [WRONG-532](WRONG-532.md) corrects it before a conversion to a wider type.
 
 **Tests.** `TestExactAnswers` (against ClickHouse), `TestShortcutsChangeNoAnswer`, `TestOnlyProvenFormsOfAggregatesAreAccepted`, `TestStoredExpressionsKeepValuesOfFormat4`,
 `TestRefusedDefinitionsKeepTheirRowsAndAreReported`, the lookup in `test/queue`, and the two [property tests](../proven-rollups.md#the-property-tests).

@@ -87,20 +87,57 @@ func TestRefusedDefinitionsKeepTheirRowsAndAreReported(t *testing.T) {
 	}
 }
 
-// WRONG-578: v0.4 passed the zone of a view's result through a default to the next one.
-func TestExpectedFailureUpgradeChangesZoneOfSecondDefault(t *testing.T) {
+// v0.4 has passed the zone of any value to the defaults that read it, where ClickHouse uses that of the column.
+func TestUpgradeKeepsZonesOfViewDefaults(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Options{Binary: clustertest.GetVersion4Binary(t)})
+	cluster := clustertest.Start(t, localcluster.Options{Shards: 2, Binary: clustertest.GetVersion4Binary(t)})
 	execute := func(statement string) string {
+		t.Helper()
 		return cluster.Nodes[0].MustExecuteWithRetries(t, client.Request{Query: statement}).Text()
 	}
-	execute("CREATE TABLE visits (at DateTime('America/New_York')) ORDER BY ()")
-	execute("CREATE MATERIALIZED VIEW days (at DateTime, seen DateTime DEFAULT at, day Date DEFAULT toDate(seen)) ENGINE = MergeTree ORDER BY () AS SELECT at FROM visits")
-	execute("INSERT INTO visits VALUES ('2027-03-01 22:30:00')")
-	require.Contains(t, execute("SELECT day FROM days"), "2027-03-01")
-	for _, node := range cluster.Nodes {
-		node.Command[0] = clustertest.GetBinary(t)
-		require.NoError(t, node.Restart(t.Context()))
+	const create = "CREATE MATERIALIZED VIEW %s (%s, day Date DEFAULT toDate(seen)) ENGINE = MergeTree ORDER BY () AS SELECT %s FROM visits"
+	views := []struct{ name, columns, selected string }{
+		{"chained", "at DateTime, seen DateTime DEFAULT at", "at"},
+		{"precise", "seen DateTime64(3)", "at AS seen"},
+		{"shifted", "at DateTime, seen DateTime DEFAULT toTimeZone(at, 'America/Chicago')", "at"},
 	}
-	require.Contains(t, execute("SELECT day FROM days"), "2027-03-02")
+	execute("CREATE TABLE visits (at DateTime('America/New_York'), cost UInt64) ORDER BY ()")
+	execute("CREATE MATERIALIZED VIEW costs (total Float64) ENGINE = SummingMergeTree ORDER BY () AS SELECT sum(cost) AS total FROM visits")
+	for _, view := range views {
+		execute(fmt.Sprintf(create, view.name, view.columns, view.selected))
+	}
+	insertVisit := func(shard int) {
+		execute(fmt.Sprintf("INSERT INTO visits SETTINGS insert_shard_id = %d VALUES ('2027-03-01 22:30:00', 10000000000000000000)", shard))
+	}
+	requireDays := func(expected string) {
+		t.Helper()
+		for _, view := range views {
+			if actual := execute("SELECT day, count() FROM " + view.name + " GROUP BY day ORDER BY day"); actual != expected {
+				t.Errorf("the days of %s: %q, expected %q", view.name, actual, expected)
+			}
+		}
+	}
+	insertVisit(1)
+	insertVisit(2)
+	insertVisit(2)
+	requireDays("2027-03-01\t3")
+	for _, shardNodes := range [][]*clustertest.Node{cluster.Nodes[:3], cluster.Nodes[3:]} {
+		for _, node := range shardNodes {
+			node.Command[0] = clustertest.GetBinary(t)
+			require.NoError(t, node.Restart(t.Context()))
+		}
+		requireDays("2027-03-01\t3")
+		require.Contains(t, execute("SELECT * FROM costs"), "30000000000000000000") // Also a shard of v0.4 counts its wraps.
+	}
+	_, err := cluster.Nodes[0].ExecuteWithRetries(t, client.Request{Query: fmt.Sprintf(create, "added", views[0].columns, views[0].selected)})
+	require.Contains(t, fmt.Sprint(err), "upgrade finalize")
+
+	cluster.FinalizeUpgrade(t)
+	for _, view := range views {
+		status := strings.Join(strings.Fields(clustertest.RunCommand(t, "status", "--config", cluster.ConfigPath).Stdout), " ")
+		require.Contains(t, status, "default."+view.name+" MODIFY QUERY")
+		execute(fmt.Sprintf("ALTER TABLE %s MODIFY QUERY SELECT %s FROM visits", view.name, view.selected))
+	}
+	insertVisit(1)
+	requireDays("2027-03-01\t3\n2027-03-02\t1")
 }

@@ -130,12 +130,45 @@ func TestExpectedFailureZeroSumsDependOnPlan(t *testing.T) {
 	expectResult(t, node, "SELECT id, sum(amount) FROM balances GROUP BY id ORDER BY id", "1 0, 2 7")
 }
 
-// WRONG-532: the sum of a view wraps over several inserts, although the sum of each fits, and so does the total in its column.
-func TestExpectedFailureViewSumWrapsBeforeConversionToFloat(t *testing.T) {
+// The sum of each insert fits 64 bits, and the total fits its column.
+func TestViewSumDoesNotWrapBeforeConversion(t *testing.T) {
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
-	runAll(t, node, "CREATE TABLE events (value UInt64) ORDER BY ()",
-		"CREATE MATERIALIZED VIEW totals (wrapped Float64, exact Float64) ENGINE = SummingMergeTree ORDER BY () AS "+
-			"SELECT sum(value) AS wrapped, sum(toFloat64(value)) AS exact FROM events",
-		"INSERT INTO events VALUES (10000000000000000000)", "INSERT INTO events VALUES (10000000000000000000)")
-	expectResult(t, node, "SELECT round(wrapped / 1e18), round(exact / 1e18) FROM totals", "2 20")
+	runAll(t, node, "CREATE TABLE events (k UInt8, unsigned UInt64, signed Int64, optional Nullable(UInt64), list Array(UInt64), small UInt16, price Decimal(38, 30)) ORDER BY k")
+	examples := []struct{ columnType, selected, expected string }{
+		{"Float64", "sum(unsigned)", "30000000000000000000, 3"},
+		{"Float64", "sum(signed) / 1000", "-27000000000000000, -0.003"},
+		{"Float64", "toFloat64(sumIf(unsigned, small > 0) - sum(signed)) * 0.5", "28500000000000000000, 1.5"},
+		{"Float64", "ifNull(sum(optional), 0)", "30000000000000000000, 0"},
+		{"Nullable(Float64)", "sum(optional)", `30000000000000000000, \N`},
+		{"Float64", "sumArray(list)", "30000000000000000000, 0"},
+		{"Float64", "sum(small) * 10000000000000000000", "30000000000000000000, 0"},
+		{"Float64", "toInt64(sum(toUInt64(signed)))", "-27000000000000000000, -3"},
+		{"Float64", "sum(price)", "270000000, 0"},
+		{"Decimal(38, 2)", "sum(signed) + count()", "-26999999999999999997, 0"},
+		{"Nullable(Decimal(38, 0))", "CAST(sum(optional) AS Nullable(Decimal(38, 0)))", `30000000000000000000, \N`},
+		{"UInt64", "sum(unsigned)", "11553255926290448384, 3"}, // As in ClickHouse, a total of the same width wraps.
+	}
+	for index, example := range examples {
+		runQuery(t, node, fmt.Sprintf("CREATE MATERIALIZED VIEW totals%d (k UInt8, v %s) ENGINE = MergeTree ORDER BY k AS SELECT k, %s AS v FROM events GROUP BY k",
+			index, example.columnType, example.selected))
+	}
+	for range 3 {
+		runQuery(t, node, "INSERT INTO events VALUES (1, 10000000000000000000, -9000000000000000000, 10000000000000000000, [10000000000000000000], 1, 90000000), (2, 1, -1, NULL, [], 0, 0)")
+	}
+	checkTotals := func() {
+		t.Helper()
+		for index, example := range examples {
+			expectResult(t, node, fmt.Sprintf("SELECT v FROM totals%d ORDER BY k", index), example.expected)
+		}
+	}
+	checkTotals()
+	clustertest.WaitUntil(t, "the cached states answer", func() error {
+		if rowCount := countReadRows(t, node, "SELECT k, v FROM totals0 SETTINGS use_query_condition_cache = 0"); rowCount != 2 {
+			return fmt.Errorf("%d rows read, expected the 2 groups", rowCount)
+		}
+		return nil
+	})
+	checkTotals()
+	runQuery(t, node, "TRUNCATE TABLE events")
+	checkTotals()
 }

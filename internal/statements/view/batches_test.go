@@ -33,6 +33,8 @@ func TestOnlyProvenFormsOfAggregatesAreAccepted(t *testing.T) {
 		{"v UInt32", plain, "sumWithOverflow(micros) AS v", "use sum"},
 		{"v UInt64", summing, "sum(delta) AS v", "declare it as Int64"},
 		{"v Map(String, UInt32)", plain, "sumMap(map('all', micros)) AS v", "declare it as Map(String, UInt64)"},
+		{"v Map(String, Float64)", plain, "sumMapIf(map('all', toInt64(delta)), k > 0) AS v", "could wrap"},
+		{"v Map(String, Float64)", plain, "sumMap(map('all', 1)) AS v", ""},
 		{"v Map(String, UInt8)", plain, "maxMap(map('all', micros)) AS v", "could change the order"},
 		{"v String", plain, "max(kind) AS v", "could change the order"},
 		{"v Array(UInt8)", plain, "min(tags) AS v", "could change the order"},

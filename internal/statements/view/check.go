@@ -10,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/sql/layout"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
 )
 
 // checkLimitBytes bounds the memory of a view for one block of an insert.
@@ -37,17 +38,23 @@ func DeriveRows(ctx context.Context, source, target *schema.Table, rollup schema
 	if err != nil {
 		return err
 	}
+	inputTypes, err := plan.GetDefaultInputTypes(rollup, source, target)
+	if err != nil {
+		return err
+	}
+	withViewZones, hasOtherZone := *target, false
+	withViewZones.Columns = slices.Clone(target.Columns)
+	for index, c := range target.Columns {
+		if t := inputTypes[c.Name]; t != nil && c.Type.CastKeepsZoneOf(t) {
+			withViewZones.Columns[index].Type, hasOtherZone = t, true
+		}
+	}
 	return runRollup(ctx, source, rollup, rows, func(fields []column.Field, output *column.Block) (err error) {
-		supplied, withViewZones := make([]column.Vector, len(target.Columns)), *target
-		withViewZones.Columns = slices.Clone(target.Columns)
-		hasOtherZone := false
+		supplied := make([]column.Vector, len(target.Columns))
 		for index, c := range target.Columns {
 			if fieldIndex := slices.IndexFunc(fields, func(field column.Field) bool { return field.Name == c.Name }); fieldIndex >= 0 {
 				if supplied[index], err = cast.ConvertInserted(output.Vectors[fieldIndex], fields[fieldIndex].Type, c.Type); err != nil {
 					return err
-				}
-				if t := fields[fieldIndex].Type; c.Type.CastKeepsZoneOf(t) && !c.Type.Equal(t) {
-					withViewZones.Columns[index].Type, hasOtherZone = t, true
 				}
 			}
 		}

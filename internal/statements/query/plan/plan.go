@@ -59,6 +59,7 @@ type Source struct {
 
 	isTargetOfViews bool         // Union has the stored and the derived rows of one table.
 	collapse        *collapse    // Set if optimizePipeline may remove those steps.
+	derivation      *derivation  // Set with Inserts.
 	replacement     *replacement // Set until optimizePipeline has shortened it.
 }
 

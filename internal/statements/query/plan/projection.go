@@ -280,16 +280,17 @@ var compiledProjections sync.Map
 type compiledTable struct {
 	table       *schema.Table
 	projections []*Projection
+	views       sync.Map // Maps the UUID of a view of table to a *compiledView.
 }
 
-// ListProjections returns the compiled projections of table, and one for each of its views that aggregates. No result needs
-// them, so it omits those that cannot be compiled.
-func ListProjections(table *schema.Table) []*Projection {
-	if len(table.Projections) == 0 && !table.IsRollupSource() {
-		return nil
-	}
+type compiledView struct {
+	target     *schema.Table
+	projection *Projection // Can be nil.
+}
+
+func getCompiledTable(table *schema.Table) *compiledTable {
 	if cached, ok := compiledProjections.Load(table.UUID); ok && cached.(*compiledTable).table == table {
-		return cached.(*compiledTable).projections
+		return cached.(*compiledTable)
 	}
 	compiled := &compiledTable{table: table}
 	for _, definition := range table.Projections {
@@ -297,17 +298,43 @@ func ListProjections(table *schema.Table) []*Projection {
 			compiled.projections = append(compiled.projections, p)
 		}
 	}
-	for _, rollup := range table.Rollups {
-		if !table.IsRollupSource() {
-			break
-		}
-		if p, err := compileRollup(table, rollup); err == nil {
-			compiled.projections = append(compiled.projections, p)
-		}
-	}
 	compiledProjections.Store(table.UUID, compiled)
-	return slices.Clip(compiled.projections)
+	return compiled
 }
 
-// ForgetProjections releases what ListProjections has cached for a table.
+// ListProjections returns the compiled projections of table. No result needs them, so it omits those that cannot be compiled.
+func ListProjections(table *schema.Table) []*Projection {
+	if len(table.Projections) == 0 {
+		return nil
+	}
+	return slices.Clip(getCompiledTable(table).projections)
+}
+
+// ListViewProjections returns a projection for each view of source that aggregates. findTable returns the definition with a UUID, or nil.
+// The projection of a view depends on the types of its target, and is omitted without that.
+func ListViewProjections(source *schema.Table, findTable func(uuid string) *schema.Table) (projections []*Projection) {
+	if !source.IsRollupSource() {
+		return nil
+	}
+	compiled := getCompiledTable(source)
+	for _, rollup := range source.Rollups {
+		target := findTable(rollup.TargetUUID)
+		if target == nil {
+			continue
+		}
+		cached, _ := compiled.views.Load(rollup.ViewUUID)
+		view, _ := cached.(*compiledView)
+		if view == nil || view.target != target {
+			view = &compiledView{target: target}
+			view.projection, _ = compileRollup(source, target, rollup)
+			compiled.views.Store(rollup.ViewUUID, view)
+		}
+		if view.projection != nil {
+			projections = append(projections, view.projection)
+		}
+	}
+	return projections
+}
+
+// ForgetProjections releases what ListProjections and ListViewProjections have cached for a table.
 func ForgetProjections(tableUUID string) { compiledProjections.Delete(tableUUID) }

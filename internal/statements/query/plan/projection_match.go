@@ -48,6 +48,9 @@ func (a *analyzer) chooseProjection(pipeline *Pipeline) {
 		return
 	}
 	projections := ListProjections(pipeline.Source.Table.definition)
+	if d := pipeline.Source.derivation; d != nil {
+		projections = ListViewProjections(pipeline.Source.Table.definition, d.findTarget)
+	}
 	if projections == nil {
 		return
 	}

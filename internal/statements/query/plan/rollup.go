@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -24,6 +25,15 @@ type derivation struct {
 	rollup  schema.Rollup
 	inserts schema.InsertRange
 	scope   Scope
+	target  *schema.Table // Only deriveRows needs it.
+}
+
+// findTarget returns nil for the UUID of any other table.
+func (d *derivation) findTarget(uuid string) *schema.Table {
+	if uuid != d.rollup.TargetUUID {
+		return nil
+	}
+	return d.target
 }
 
 // addRollups makes pipeline, which reads target and has no steps, also return the rows that its views have not stored yet.
@@ -39,14 +49,14 @@ func (b *binder) addRollups(pipeline *Pipeline, target *schema.Table) error {
 	}
 	pipeline.Source = Source{Union: []*Pipeline{stored}, Columns: pipeline.Source.Columns, isTargetOfViews: true}
 	if archive := b.options.Archive; archive != nil {
-		branch, err := b.deriveRows(derivation{archive.Rollup, archive.Rollup.GetPendingRange(), stored.Source.Scope}, target, b.with.settings)
+		branch, err := b.deriveRows(derivation{archive.Rollup, archive.Rollup.GetPendingRange(), stored.Source.Scope, target}, b.with.settings)
 		if pipeline.Source.Union[0] = branch; err != nil || archive.SliceCount <= 1 {
 			return err
 		}
 		return b.selectSlice(branch, target, archive)
 	}
 	for _, rollup := range target.Rollups {
-		branch, err := b.deriveRows(derivation{rollup, rollup.GetDerivedRange(), stored.Source.Scope}, target, b.with.settings)
+		branch, err := b.deriveRows(derivation{rollup, rollup.GetDerivedRange(), stored.Source.Scope, target}, b.with.settings)
 		if err != nil {
 			return err
 		}
@@ -77,13 +87,16 @@ func listVisibleColumns(table *schema.Table) []schema.Column {
 	return slices.DeleteFunc(slices.Clone(table.Columns), func(c schema.Column) bool { return c.Hidden })
 }
 
-// deriveRows returns the rows of a view with the visible columns of target.
-func (a *analyzer) deriveRows(d derivation, target *schema.Table, outer settings.Settings) (*Pipeline, error) {
+// deriveRows returns the rows of a view with the visible columns of its target.
+func (a *analyzer) deriveRows(d derivation, outer settings.Settings) (*Pipeline, error) {
 	result, err := a.analyzeView(d, outer)
+	if err == nil {
+		err = a.correctWrappedSums(result, d.target)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if err := a.completeRows(result, target); err != nil {
+	if _, err := a.completeRows(result, d.rollup, d.target); err != nil {
 		return nil, err
 	}
 	hoistKeyColumns(result.pipeline)
@@ -156,12 +169,13 @@ func (b *binder) analyzeViewSource(table *scopeTable) (*Pipeline, []scopeColumn,
 	}
 	table.aliases, table.refusesAliases = stored.Aliases, true
 	planned := newTable(name, stored)
-	return b.newSource(Source{Table: planned, Scope: d.scope, Inserts: &d.inserts}, table, stored.Columns)
+	return b.newSource(Source{Table: planned, Scope: d.scope, Inserts: &d.inserts, derivation: d}, table, stored.Columns)
 }
 
 // completeRows sets the Output of the view's pipeline to the visible columns of target, with their types and defaults.
-func (a *analyzer) completeRows(view relation, target *schema.Table) error {
-	pipeline, table := view.pipeline, &scopeTable{}
+// It returns the types in which the defaults read the columns, by name. Such a type can have a time zone that the column lacks.
+func (a *analyzer) completeRows(view relation, rollup schema.Rollup, target *schema.Table) (map[string]*column.Type, error) {
+	pipeline, table, inputTypes := view.pipeline, &scopeTable{}, map[string]*column.Type{}
 	columns, outputs := []scopeColumn{{table: table}}, map[string]string{} // The defaults read columns.
 	// A default can read another, so a column that cannot be computed yet is tried again.
 	for remaining := listVisibleColumns(target); len(remaining) > 0; {
@@ -173,35 +187,69 @@ func (a *analyzer) completeRows(view relation, target *schema.Table) error {
 				later, lastError = append(later, stored), err
 				continue
 			}
-			name, isColumn := a.getColumnName(value)
-			index := slices.Index(view.names, stored.Name)
-			if !isColumn || !a.types[name].Equal(stored.Type) {
-				conversion := newCast(value, stored.Type)
-				// As in ClickHouse, a result of the view saturates, which keeps the order for min and max, and a default wraps.
-				if index >= 0 && cast.CanWrapTime(a.types[pipeline.Output[index]], stored.Type) {
-					conversion = sql.NewCall(expr.CastWithSaturation, value, &sql.Literal{Value: stored.Type.String()})
-				}
-				if name, err = a.addCastColumn(pipeline, conversion, stored.Type); err != nil {
-					return err
-				}
+			output, input, err := a.convertColumnValue(view, rollup, &stored, value)
+			if err != nil {
+				return nil, err
 			}
-			if name, err = a.resizeNestedArray(name, &stored, view, target); err != nil {
-				return err
+			if outputs[stored.Name], err = a.resizeNestedArray(output, &stored, view, target); err != nil {
+				return nil, err
 			}
-			outputs[stored.Name] = name
-			// As in ClickHouse, a default reads the time of the view in its zone. ddl refuses the other forms in which zones differ.
-			if index >= 0 && stored.Type.CastKeepsZoneOf(a.types[pipeline.Output[index]]) {
-				name = pipeline.Output[index]
-			}
-			columns = append(columns, scopeColumn{table: table, name: stored.Name, column: name})
+			input = cmp.Or(input, outputs[stored.Name])
+			columns, inputTypes[stored.Name] = append(columns, scopeColumn{table: table, name: stored.Name, column: input}), a.types[input]
 		}
 		if len(later) == len(remaining) {
-			return lastError
+			return nil, lastError
 		}
 		remaining = later
 	}
 	pipeline.Output = column.MapSlice(listVisibleColumns(target), func(stored schema.Column) string { return outputs[stored.Name] })
-	return nil
+	return inputTypes, nil
+}
+
+// convertColumnValue returns a column of the view's pipeline with value in the type of stored. zonedName, if not empty, is the column
+// that defaults read in its stead, which has the time zone of value.
+func (a *analyzer) convertColumnValue(view relation, rollup schema.Rollup, stored *schema.Column, value sql.Expression) (name, zonedName string, _ error) {
+	valueName, isColumn := a.getColumnName(value)
+	if isColumn && a.types[valueName].Equal(stored.Type) {
+		return valueName, "", nil
+	}
+	conversion, index := newCast(value, stored.Type), slices.Index(view.names, stored.Name)
+	isSelected := index >= 0
+	if isSelected { // It can be a constant.
+		valueName = view.pipeline.Output[index]
+	}
+	// As in ClickHouse, a result of the view saturates, which keeps the order for min and max, and a default wraps.
+	if isSelected && cast.CanWrapTime(a.types[valueName], stored.Type) {
+		conversion = sql.NewCall(expr.CastWithSaturation, value, &sql.Literal{Value: stored.Type.String()})
+	}
+	name, err := a.addCastColumn(view.pipeline, conversion, stored.Type)
+	switch {
+	case err != nil || !stored.Type.UsesDefaultZone():
+		return name, "", err
+	case isSelected && stored.Type.CastKeepsZoneOf(a.types[valueName]): // As in ClickHouse. ddl refuses the other forms in which zones differ.
+		return name, valueName, nil
+	case rollup.GetFunctionVersion() > schema.FunctionVersion4:
+		return name, "", nil
+	}
+	// v0.4 has passed on the zone of any value, also of a default or of another type of time. A view keeps that until MODIFY QUERY.
+	if types, err := a.getTypes(conversion); err != nil || !stored.Type.CastKeepsZoneOf(types[0]) {
+		return name, "", err
+	}
+	zonedNames, err := a.addColumns(view.pipeline, conversion)
+	if err != nil {
+		return "", "", err
+	}
+	return name, zonedNames[0], nil
+}
+
+// GetDefaultInputTypes returns the types in which the defaults of target read its visible columns in the rows of rollup, by name.
+func GetDefaultInputTypes(rollup schema.Rollup, source, target *schema.Table) (map[string]*column.Type, error) {
+	a := newStoredQueryAnalyzer(source)
+	result, err := a.analyzeView(derivation{rollup: rollup}, settings.Default())
+	if err != nil {
+		return nil, err
+	}
+	return a.completeRows(result, rollup, target)
 }
 
 func (a *analyzer) findColumnValue(view relation, stored schema.Column, completed []scopeColumn) (sql.Expression, error) {
@@ -221,9 +269,12 @@ func (a *analyzer) addDefaultConstant(t *column.Type) sql.Expression {
 }
 
 // compileRollup returns the projection that caches the aggregation of a view of source, or an error if it has none.
-func compileRollup(source *schema.Table, rollup schema.Rollup) (*Projection, error) {
+func compileRollup(source, target *schema.Table, rollup schema.Rollup) (*Projection, error) {
 	a := newStoredQueryAnalyzer(source)
 	result, err := a.analyzeView(derivation{rollup: rollup, inserts: rollup.GetDerivedRange()}, settings.Default())
+	if err == nil {
+		err = a.correctWrappedSums(result, target)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -18,10 +18,11 @@ import (
 
 const dependsOnBatches = "would depend on how the rows are divided into inserts"
 
-// combiner describes a value that depends on an aggregate. It has one of the fields.
+// combiner describes a value that depends on an aggregate. It has a function or a refusal.
 type combiner struct {
 	function string // One of those of SimpleAggregateFunction, or mergeStates.
 	refusal  string // Says why none is proven, and what to write instead.
+	canWrap  bool   // Set for a call of sum or sumMap whose values satisfy canWrapSum.
 }
 
 const mergeStates = "the merge of states"
@@ -62,8 +63,10 @@ func (a *analyzer) findCombiner(call AggregateCall) combiner {
 	case canBeEmpty && !hasNeutralDefault(function, t):
 		return combiner{refusal: fmt.Sprintf("%s returns the default of %s for no rows, so its result %s; use %[1]sState, or %[4]s with a Nullable column",
 			call.Function, t, dependsOnBatches, strings.Replace(call.Function, name, name+"OrNull", 1))}
+	case function == "sumMap": // The values precede the condition.
+		return combiner{function: function, canWrap: canWrapSum(a.types[call.Arguments[len(call.Arguments)-1-int(column.ToByte(hasCondition))]])}
 	default:
-		return combiner{function: normalizeSum(function, t)}
+		return combiner{function: normalizeSum(function, t), canWrap: strings.HasPrefix(strings.ToLower(name), "sum") && canWrapSum(a.types[call.Arguments[0]])}
 	}
 }
 
@@ -212,6 +215,8 @@ func findAggregateRefusal(value combiner, t *column.Type, c *schema.Column, targ
 		return fmt.Sprintf("it needs %s, and %s applies %s; declare it as a SimpleAggregateFunction, or store a state", value.function, target.GetEngineFamily(), function)
 	case value.function == "sumWithOverflow" && !target.IsCollapsing():
 		return "the overflow of sumWithOverflow " + dependsOnBatches + "; use sum"
+	case value.function == "sumMap" && value.canWrap && widensSum(getValueType(t), getValueType(c.Type)):
+		return fmt.Sprintf("a sum of many inserts could wrap before the conversion to %s; declare it as %s, or convert the values before sumMap", c.Type, t)
 	case canCombineAfterConversion(value.function, t, c.Type):
 		return ""
 	case value.function == "sum" && t.Kind == column.KindInt64 && c.Type.Kind == column.KindUInt64: // MODIFY COLUMN cannot make it an Int64.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
@@ -35,17 +36,40 @@ func CheckRollup(rollup schema.Rollup, source, target *schema.Table) (canFail bo
 	}
 	batchError := a.checkBatchIndependence(query, result, traced, target)
 	needsSizeCheck := needsNestedSizeCheck(result, source, target)
-	canFail, err = a.checkFailures(result, traced, target)
-	return canFail || needsSizeCheck, errors.Join(batchError, err)
+	viewSteps, viewTypes := result.pipeline.Steps, a.getColumnTypes(result.pipeline.Output)
+	a.options.NeedsOnlyTypes = true // This omits the padding of Nested arrays, which cannot fail although it has a lambda.
+	inputTypes, err := a.completeRows(result, rollup, target)
+	if err != nil {
+		return needsSizeCheck, errors.Join(batchError, err)
+	}
+	canFail, err = a.checkFailures(result, viewSteps, traced)
+	return canFail || needsSizeCheck, errors.Join(batchError, err, checkInputZones(result.names, viewTypes, inputTypes, target))
+}
+
+// checkInputZones refuses each default of target that reads a column in a time zone that only v0.4 has passed on to it.
+// viewNames and viewTypes describe the result of the view, and inputTypes is the result of completeRows.
+func checkInputZones(viewNames []string, viewTypes []*column.Type, inputTypes map[string]*column.Type, target *schema.Table) error {
+	var refusals []error
+	for _, c := range listVisibleColumns(target) {
+		if slices.Contains(viewNames, c.Name) {
+			continue
+		}
+		for _, name := range listInputColumns(target, c.Expression) {
+			input, index := target.FindColumn(name), slices.Index(viewNames, name)
+			if inputTypes[name] == nil || !input.Type.CastKeepsZoneOf(inputTypes[name]) || index >= 0 && input.Type.CastKeepsZoneOf(viewTypes[index]) {
+				continue
+			}
+			refusals = append(refusals, refuseView("with the functions of v0.4 makes the default of column %s read %s as %s, where ClickHouse uses "+
+				"the time zone of its type %s; select %[1]s in the view, or define the query after lodestone upgrade finalize",
+				sql.QuoteName(c.Name), sql.QuoteName(name), inputTypes[name], input.Type))
+		}
+	}
+	return errors.Join(refusals...)
 }
 
 // checkFailures refuses an expression that could fail, or have another value, after the insert. It reports whether an insert must run the query.
-func (a *analyzer) checkFailures(view relation, traced combiners, target *schema.Table) (canFail bool, err error) {
-	viewSteps := view.pipeline.Steps
-	a.options.NeedsOnlyTypes = true // This omits the padding of Nested arrays, which cannot fail although it has a lambda.
-	if err := a.completeRows(view, target); err != nil {
-		return false, err
-	}
+// The rows of view are completed, and viewSteps are its steps before that.
+func (a *analyzer) checkFailures(view relation, viewSteps []Step, traced combiners) (canFail bool, err error) {
 	viewExpressionCount := len(listExpressions(viewSteps))
 	for index, e := range listExpressions(view.pipeline.Steps) {
 		if err := a.requireDeterministic(e); err != nil {

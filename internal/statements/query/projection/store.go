@@ -74,8 +74,15 @@ func NewStore(config Config) *Store {
 
 // updateCaches loads a cache for each projection of the catalog, deletes all others, and returns the former. It needs buildSlot.
 func (s *Store) updateCaches() (caches []*cache, err error) {
-	for _, table := range s.config.ListTables() {
-		for _, projection := range plan.ListProjections(table) {
+	tables := s.config.ListTables()
+	findTable := func(uuid string) *schema.Table {
+		if index := slices.IndexFunc(tables, func(table *schema.Table) bool { return table.UUID == uuid }); index >= 0 {
+			return tables[index]
+		}
+		return nil
+	}
+	for _, table := range tables {
+		for _, projection := range append(plan.ListProjections(table), plan.ListViewProjections(table, findTable)...) {
 			c, loadError := s.openCache(projection)
 			if err = errors.Join(err, loadError); c != nil && !slices.Contains(caches, c) {
 				caches = append(caches, c)
