@@ -46,3 +46,42 @@ Reports keep every latency sample, which is a few thousand numbers for a shard, 
 A stall is measured as the longest time without an acknowledgement from a shard. Backlog connections stay with one replica
 until it fails. If they rotated, all of them would soon wait at a frozen node, and the figure would show the client's
 timeout instead of the cluster's failover.
+
+## Overload
+
+A flood must be offered at its rate whatever the servers do, and must not end the generator. The first version omitted queries once those of 5 s were outstanding,
+and repeated a failed one for 10 minutes, so a stalled cluster was offered less than a healthy one. A query now ends 15 s after it was due, which bounds the outstanding ones by itself.
+Live inserts cannot be given up, so they [wait without memory](bugs/CRASH-651.md).
+
+| Decision | Why |
+| --- | --- |
+| A histogram for each second, with two significant digits | 5,000 queries a second with three refusals each are a million samples a minute. Histograms add up across generators and seconds, so every stage follows from the series. |
+| An outcome counts when it occurs, and a latency when the request was due | By its end, the slowest inserts of a stage belong to the next one. In a burst against 81409328 the p99 of the steady stage was 10.6 s by that rule, and 17 s by this one. |
+| A failed query does not mark its node as unreachable | Timeouts of queries would steer the inserts, which are the thing to measure. |
+| Changes of leader are `lodestone_epoch_changes_total` | 81409328 has it, the drill already reads the metrics, and a missed sample loses nothing. A query of `system.replicas` can be refused. |
+
+One generator and a mock server in one process, on 3 shared cores, one run each:
+
+| The mock | Asked for | Offered per second | CPU time of both | Peak memory of both |
+| --- | --- | --- | --- | --- |
+| Answers | 5,000 | 4,999 | 0.22 ms for each query | 49 MB |
+| Refuses | 5,000 | 4,382, in 11,705 attempts. The others were reported as unsent. | All 3 cores | 0.9 GB |
+| Never answers | 500 | 500 | | 1.2 GB for 7,500 connections |
+
+So 15,000 requests a second need several generators. One of 20 sends 750.
+
+## The cost of the phases
+
+Two shards of 81409328, their coordinator and two generators shared 3 cores and a `tmpfs`, with the reference seed and a backlog of 8 million rows for each shard. One run.
+
+| Phase | Wall time | CPU time of one generator | What was done |
+| --- | --- | --- | --- |
+| `setup` | 2.9 s, with the start of the nodes | 0.1 s | Nothing |
+| `seed` | 36 s | 10.5 s for 15 million rows | Nothing. The nodes take most of the time, and with more connections they would combine inserts into other parts than the reference seed has. |
+| `load` | 29 s | 7.9 s for 9.3 million rows, and 400,000 repeated ones | A connection encodes its next batch while it waits. |
+| `verify` | 25 s | 5.5 s for 25 million rows | The generator computes its checksums while the replicas compute theirs, instead of before. |
+
+`BenchmarkEncode` takes 496 ns for each row, of which LZ4 has 65%. A connection used to encode after the previous answer, and so was idle for 5 ms of each batch, or more on a busy generator.
+At 3.5 million rows/s and 64 connections a batch has 183 ms, so that was at least 3% of the rate. This is computed: on these 3 cores the nodes limit the rate either way.
+At the 0.85 CPU-seconds per million rows of that `load`, such a generator uses 3 of its 4 cores, so give it `--prepare-mib`. `generator_utilization` shows what it has used.
+A faster compressor would change the bytes of the reference workload.

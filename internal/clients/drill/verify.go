@@ -34,12 +34,13 @@ func Verify(ctx context.Context, target *Target, options Options, records ...*Re
 	reporter.addEvent(EventStep, "verifying every replica against %d recorded inserts", len(combined.Batches))
 	v := &verifier{record: &combined, reporter: reporter, isUnnamed: map[uint64]bool{}}
 	shards := target.selectShards(options)
-	inventory := Inventory{ClusterShardCount: len(target.Shards), Sent: v.computeChecksums(func(batch RecordedBatch) bool {
-		return batch.Shard == AnyShard && !v.isOfOtherGenerator(batch.Number)
-	})}
-	for _, batch := range inventory.Sent {
-		v.isUnnamed[batch.Number] = true
+	for _, batch := range combined.Batches {
+		if batch.Shard == AnyShard && !v.isOfOtherGenerator(batch.Number) {
+			v.isUnnamed[batch.Number] = true
+		}
 	}
+	getUnnamed := v.startChecksums(func(batch RecordedBatch) bool { return batch.Shard == AnyShard && v.isUnnamed[batch.Number] })
+	inventory := Inventory{ClusterShardCount: len(target.Shards)}
 	var mutex sync.Mutex
 	err := runForEach(ctx, shards, func(ctx context.Context, shard *Shard) error {
 		stored, err := v.verifyShard(ctx, shard)
@@ -55,6 +56,7 @@ func Verify(ctx context.Context, target *Target, options Options, records ...*Re
 	if err != nil {
 		return nil, err
 	}
+	inventory.Sent = getUnnamed()
 	if len(shards) == len(target.Shards) {
 		reporter.addViolations(inventory.listViolations())
 	} else {
@@ -86,10 +88,10 @@ func (v *verifier) isOfOtherGenerator(batchNumber uint64) bool {
 
 // verifyShard checks the batches that named shard, and that its replicas are equal. It returns the other batches.
 func (v *verifier) verifyShard(ctx context.Context, shard *Shard) ([]StoredBatch, error) {
-	expected := v.computeChecksums(func(batch RecordedBatch) bool { return batch.Shard == shard.Number })
+	getExpected := v.startChecksums(func(batch RecordedBatch) bool { return batch.Shard == shard.Number })
 	replicas := make([]map[uint64]workload.Checksum, len(shard.Nodes))
 	err := runForEach(ctx, shard.Nodes, func(ctx context.Context, node *Node) (err error) {
-		replicas[slices.Index(shard.Nodes, node)], err = v.verifyReplica(ctx, node, expected)
+		replicas[slices.Index(shard.Nodes, node)], err = v.verifyReplica(ctx, node, getExpected)
 		return err
 	})
 	if err != nil {
@@ -105,8 +107,8 @@ func (v *verifier) verifyShard(ctx context.Context, shard *Shard) ([]StoredBatch
 	return stored, verifyDigests(ctx, shard, v.reporter)
 }
 
-// verifyReplica compares node with expected, the batches that named its shard. It returns all of the node's checksums.
-func (v *verifier) verifyReplica(ctx context.Context, node *Node, expected []SentBatch) (map[uint64]workload.Checksum, error) {
+// verifyReplica compares node with the result of getExpected, the batches that named its shard. It returns all of the node's checksums.
+func (v *verifier) verifyReplica(ctx context.Context, node *Node, getExpected func() []SentBatch) (map[uint64]workload.Checksum, error) {
 	if err := node.waitForSync(ctx, v.reporter.options); err != nil {
 		return nil, err
 	}
@@ -116,7 +118,7 @@ func (v *verifier) verifyReplica(ctx context.Context, node *Node, expected []Sen
 	}
 	actual := maps.Clone(checksums)
 	maps.DeleteFunc(actual, func(number uint64, _ workload.Checksum) bool { return v.needsAllShards(number) })
-	v.reporter.addViolations(limitMismatches("replica "+node.Name, compareChecksums(expected, actual)))
+	v.reporter.addViolations(limitMismatches("replica "+node.Name, compareChecksums(getExpected(), actual)))
 	v.reporter.update(func(report *Report) {
 		report.Verified.ReplicaCount++
 		for _, checksum := range checksums {
@@ -125,6 +127,13 @@ func (v *verifier) verifyReplica(ctx context.Context, node *Node, expected []Sen
 		}
 	})
 	return checksums, errors.Join(verifyColumns(ctx, node, v.record, v.reporter), v.verifyRollup(ctx, node))
+}
+
+// startChecksums runs computeChecksums while the replicas compute theirs. The returned function waits for its result.
+func (v *verifier) startChecksums(isSelected func(RecordedBatch) bool) func() []SentBatch {
+	getChecksums := sync.OnceValue(func() []SentBatch { return v.computeChecksums(isSelected) })
+	go getChecksums()
+	return getChecksums
 }
 
 // computeChecksums returns the recorded batches for which isSelected holds. It generates those that can be present again.
