@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"crypto/tls"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -9,6 +10,11 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
 
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
@@ -58,6 +64,40 @@ func TestCoordinatorServesMonitoringAndGatewayOnlyToMembers(t *testing.T) {
 		require.Contains(t, readBody(member.Post(baseURL+"/v3/kv/range", "application/json", strings.NewReader(query))), "mod_revision")
 		if response, err := anonymous.Get(baseURL + "/health"); err == nil {
 			t.Errorf("a client without a certificate got %q", readBody(response, nil))
+		}
+	}
+}
+
+// A node uses gRPC's own transport. Other clients, such as etcdctl and the nodes of v0.4, offer only h2.
+func TestCoordinatorServesGRPCOnBothTransportsOnlyToMembers(t *testing.T) {
+	t.Parallel()
+	cluster := startEnsemble(t, localcluster.Options{Secure: true})
+	readKey := func(connection *grpc.ClientConn) (protocol string, err error) {
+		var server peer.Peer
+		if _, err := etcdserverpb.NewKVClient(connection).Range(t.Context(), &etcdserverpb.RangeRequest{Key: []byte(ensembleTestKey)}, grpc.Peer(&server)); err != nil {
+			return "", err
+		}
+		return server.AuthInfo.(credentials.TLSInfo).State.NegotiatedProtocol, nil
+	}
+	client, err := cluster.ConnectRegistry()
+	require.NoError(t, err)
+	defer client.Close()
+	nodeProtocol, err := readKey(client.ActiveConnection())
+	if err != nil || nodeProtocol == "h2" {
+		t.Fatalf("a node has negotiated %q, with error %v; expected another protocol than h2", nodeProtocol, err)
+	}
+	for _, offered := range []string{nodeProtocol, "h2"} {
+		memberTLS, memberErr := cluster.Config.LoadMemberTLS()
+		anonymousTLS, anonymousErr := cluster.Config.LoadClientTLS()
+		require.NoError(t, errors.Join(memberErr, anonymousErr))
+		for settings, isMember := range map[*tls.Config]bool{memberTLS: true, anonymousTLS: false} {
+			settings.NextProtos = []string{offered}
+			connection, err := grpc.NewClient(cluster.Coordinators[0].Endpoint, grpc.WithTransportCredentials(credentials.NewTLS(settings)))
+			require.NoError(t, err)
+			if protocol, err := readKey(connection); (protocol == offered) != isMember {
+				t.Errorf("offered %q with isMember %t: protocol %q, error %v", offered, isMember, protocol, err)
+			}
+			require.NoError(t, connection.Close())
 		}
 	}
 }

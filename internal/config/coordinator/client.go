@@ -39,6 +39,8 @@ func buildClientSettings(cluster *config.Config) (clientv3.Config, error) {
 	endpoints := cluster.EtcdEndpoints
 	if len(endpoints) > 0 && tlsConfig != nil {
 		tlsConfig.ServerName = "" // An existing etcd cluster has certificates for its own host names.
+	} else if tlsConfig != nil {
+		tlsConfig.NextProtos = []string{grpcOnlyProtocol} // gRPC adds h2, which a coordinator of v0.4 selects.
 	}
 	for _, member := range cluster.Coordinators {
 		endpoints = append(endpoints, formatClientURL(cluster, member))
@@ -49,14 +51,14 @@ func buildClientSettings(cluster *config.Config) (clientv3.Config, error) {
 		Endpoints: endpoints,
 		TLS:       tlsConfig,
 		Logger:    zap.NewNop(),
-		// Pings remove a frozen member from the rotation. gRPC allows no interval under 10 s.
-		DialKeepAliveTime:    10 * time.Second,
+		// Pings remove a frozen member from the rotation.
+		DialKeepAliveTime:    keepAliveInterval,
 		DialKeepAliveTimeout: 2 * time.Second,
 		// gRPC's default backoff reaches 120 s, which would delay the restore after an outage by as much.
 		DialOptions: []grpc.DialOption{grpc.WithContextDialer(meter.Dial), grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
 			MinConnectTimeout: 5 * time.Second,
-		})},
+		}), grpc.WithStaticStreamWindowSize(flowWindowBytes), grpc.WithStaticConnWindowSize(flowWindowBytes)},
 	}, nil
 }
 

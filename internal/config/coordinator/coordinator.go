@@ -147,6 +147,7 @@ func (p *process) startServer(ctx context.Context, gate *requestGate) (*embed.Et
 			return nil, err
 		}
 		settings.GRPCAdditionalServerOptions = append(settings.GRPCAdditionalServerOptions, gate.getServerOptions()...)
+		settings.GRPCAdditionalServerOptions = append(settings.GRPCAdditionalServerOptions, getTransportOptions()...)
 		settings.GRPCAdditionalServerOptions = append(settings.GRPCAdditionalServerOptions, grpc.ChainUnaryInterceptor(detector.interceptUnary, clock.InterceptUnary))
 		joinedID, err := p.prepareMember(ctx, settings)
 		if err != nil {

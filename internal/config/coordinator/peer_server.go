@@ -24,7 +24,7 @@ type peerServer struct {
 }
 
 func startPeerServer(settings *embed.Config, logger *slog.Logger) (*peerServer, error) {
-	listener, err := openListener(settings.ListenPeerUrls[0].Host, settings.PeerTLSInfo, clientconn.NewLimiter(maxPeerHandshakeCount, logger),
+	listener, err := openListener(settings.ListenPeerUrls[0].Host, settings.PeerTLSInfo, nil, clientconn.NewLimiter(maxPeerHandshakeCount, logger),
 		transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
 	if err != nil {
 		return nil, err

@@ -56,8 +56,8 @@ func (l handshakeListener) Accept() (net.Conn, error) {
 	return connection, nil
 }
 
-// openListener binds address, with TLS if info is not empty.
-func openListener(address string, info transport.TLSInfo, limiter *clientconn.Limiter, options ...transport.ListenerOption) (net.Listener, error) {
+// openListener binds address, with TLS if info is not empty. It prefers protocols to HTTP.
+func openListener(address string, info transport.TLSInfo, protocols []string, limiter *clientconn.Limiter, options ...transport.ListenerOption) (net.Listener, error) {
 	listener, err := transport.NewListenerWithOpts(address, "http", options...)
 	if err != nil || info.Empty() {
 		return listener, err
@@ -66,6 +66,7 @@ func openListener(address string, info transport.TLSInfo, limiter *clientconn.Li
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
+	config.NextProtos = append(protocols, config.NextProtos...)
 	return handshakeListener{Listener: listener, config: config, limiter: limiter}, nil
 }
 
@@ -82,7 +83,7 @@ func startEtcd(ctx context.Context, settings *embed.Config, expectedID uint64, l
 	if withoutPorts.ListenPeerUrls = nil; settings.ClientTLSInfo.Empty() {
 		return startWithMemberID(&withoutPorts, expectedID)
 	}
-	clients, err := openListener(settings.ListenClientUrls[0].Host, settings.ClientTLSInfo, clientconn.NewLimiter(maxClientHandshakeCount, logger))
+	clients, err := openListener(settings.ListenClientUrls[0].Host, settings.ClientTLSInfo, []string{grpcOnlyProtocol}, clientconn.NewLimiter(maxClientHandshakeCount, logger))
 	if err != nil {
 		return nil, err
 	}
@@ -92,11 +93,14 @@ func startEtcd(ctx context.Context, settings *embed.Config, expectedID uint64, l
 		return nil, errors.Join(err, clients.Close())
 	}
 	clientServer := &http.Server{ReadHeaderTimeout: requestReadTimeout, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: math.MaxInt32}}
+	services := v3rpc.Server(server.Server, nil, nil, settings.GRPCAdditionalServerOptions...)
+	startGRPCServer(services, clientServer, clients.Addr())
 	go func() {
 		<-server.Server.StopNotify()
 		_, _ = clients.Close(), clientServer.Close()
+		services.Stop()
 	}()
-	if clientServer.Handler, err = buildClientHandler(ctx, server, settings); err != nil {
+	if clientServer.Handler, err = buildClientHandler(ctx, server, services, settings); err != nil {
 		server.Close()
 		return nil, err
 	}
@@ -111,7 +115,7 @@ func startEtcd(ctx context.Context, settings *embed.Config, expectedID uint64, l
 }
 
 // buildClientHandler returns etcd's gRPC services, their JSON gateway and the monitoring paths.
-func buildClientHandler(ctx context.Context, server *embed.Etcd, settings *embed.Config) (http.Handler, error) {
+func buildClientHandler(ctx context.Context, server *embed.Etcd, services *grpc.Server, settings *embed.Config) (http.Handler, error) {
 	config, err := settings.ClientTLSInfo.ClientConfig()
 	if err != nil {
 		return nil, err
@@ -135,7 +139,6 @@ func buildClientHandler(ctx context.Context, server *embed.Etcd, settings *embed
 	etcdhttp.HandleVersion(routes, server.Server)
 	etcdhttp.HandleMetrics(routes)
 	etcdhttp.HandleHealth(server.GetLogger(), routes, server.Server)
-	services := v3rpc.Server(server.Server, nil, nil, settings.GRPCAdditionalServerOptions...)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if strings.HasPrefix(request.Header.Get("Content-Type"), "application/grpc") {
 			services.ServeHTTP(writer, request)
