@@ -37,6 +37,9 @@ func computeDeltasAVX2(output, input []byte, addend uint64, laneBytes int)
 func accumulateDeltasAVX2(values []byte, start, addend uint64, laneBytes int)
 
 //go:noescape
+func countEqualAVX2(values []uint32, expected uint32) int
+
+//go:noescape
 func widenBytesAVX2(output []uint32, input []byte)
 
 //go:noescape

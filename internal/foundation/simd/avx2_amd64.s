@@ -161,6 +161,23 @@ lanes8:
 	FOR_WHOLE_VECTORS(32, ACCUMULATE_STEP(VPADDQ, 0xee, NOP), loop8)
 	RETURN
 
+#define COUNT_EQUAL_STEP \
+	VPCMPEQD  (SI)(AX*4), Y4, Y0; \
+	VMOVMSKPS Y0, BX;             \
+	POPCNTL   BX, BX;             \
+	ADDQ      BX, DX
+
+TEXT ·countEqualAVX2(SB), NOSPLIT, $0-40
+	MOVQ         values_base+0(FP), SI
+	MOVQ         values_len+8(FP), CX
+	MOVL         expected+24(FP), DX
+	VMOVD        DX, X4
+	VPBROADCASTD X4, Y4
+	XORL         DX, DX
+	FOR_WHOLE_VECTORS(8, COUNT_EQUAL_STEP, loop)
+	MOVQ         DX, ret+32(FP)
+	RETURN
+
 #define WIDEN_STEP \
 	VPMOVZXBD (SI)(AX*1), Y0; \
 	VMOVDQU   Y0, (DI)(AX*4)

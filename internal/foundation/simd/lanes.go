@@ -84,6 +84,9 @@ func CountEqual(values []uint32, expected uint32) (count int) {
 	if HasAVX512 {
 		return countEqualAVX512(values, expected)
 	}
+	if wholeCount := countAVX2Values[uint32](len(values)); wholeCount > 0 {
+		count, values = countEqualAVX2(values[:wholeCount], expected), values[wholeCount:]
+	}
 	for _, value := range values {
 		count += convertBool(value == expected)
 	}
