@@ -107,6 +107,14 @@ func (f reservedFile) Write(data []byte) (int, error) {
 	return writtenBytes, err
 }
 
+// ViewAt returns the bytes from offset that the file can show without a copy, or none.
+func (f reservedFile) ViewAt(offset int64) []byte {
+	if memory, isInMemory := f.File.(interface{ ViewAt(offset int64) []byte }); isInMemory {
+		return memory.ViewAt(offset)
+	}
+	return nil
+}
+
 // budgetedFile is a file of unknown size whose writes fail once they would use the space that inserts may not.
 type budgetedFile struct {
 	vfs.File

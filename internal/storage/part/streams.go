@@ -7,6 +7,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/storage/codec"
+	"lodestone.example/lodestone.git/internal/storage/writecache"
 )
 
 // GranuleVector is a column for Writer.WriteSegment that holds one granule at a time. Vector has MaximumGranuleRows rows,
@@ -35,6 +36,7 @@ type streamRange struct {
 
 type spanStream struct {
 	blockReader
+	pinned     *writecache.Pinned
 	block      codec.BlockStream
 	rangeIndex int // The range of block. Its first granule is the one that follows block.
 }
@@ -79,15 +81,22 @@ func (s *Streams) Open(r *Reader, vector column.Vector, rowCount int, id schema.
 }
 
 // Release drops the references to the spans.
-func (s *Streams) Release() { s.ranges = slices.Delete(s.ranges, 0, len(s.ranges)) }
+func (s *Streams) Release() {
+	s.ranges = slices.Delete(s.ranges, 0, len(s.ranges))
+	for index := range s.spans {
+		stream := &s.spans[index]
+		stream.pinned = nil
+		stream.discardReadAhead()
+		stream.block.Reset(codec.Block{})
+	}
+}
 
 func (s *Streams) findRanges(r *Reader, id schema.ColumnID, spans []Span) error {
 	s.Release()
 	s.spans = slices.Grow(s.spans[:0], len(spans))[:len(spans)]
 	for index, span := range spans {
 		stream := &s.spans[index]
-		stream.rangeIndex, stream.readAhead = len(s.ranges), extent{}
-		stream.block.Reset(codec.Block{})
+		stream.rangeIndex, stream.pinned = len(s.ranges), span.Pinned
 		err := span.visitSegments(func(segment *Segment, start, end int) error {
 			c, err := r.getColumn(segment, id)
 			if err == nil {
@@ -160,10 +169,11 @@ func (s *Streams) Read(spanIndex int, vector column.Vector, start, end int) erro
 
 func (s *Streams) openBlock(stream *spanStream) error {
 	if c := &s.ranges[stream.rangeIndex]; c.first > c.last {
-		stream.rangeIndex, stream.readAhead = stream.rangeIndex+1, extent{}
+		stream.rangeIndex++
+		stream.discardReadAhead()
 	}
 	c := &s.ranges[stream.rangeIndex]
-	if err := stream.readBlocks(c.segment, c.storedIndex, c.first, c.last); err != nil {
+	if err := stream.readBlocks(stream.pinned, c.segment, c.storedIndex, c.first, c.last); err != nil {
 		return err
 	}
 	block, err := stream.loadBlock(c.segment, c.storedIndex, c.first)

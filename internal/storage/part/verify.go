@@ -2,6 +2,7 @@ package part
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -173,7 +174,7 @@ func (v *verifier) checkBlocks(ends []int64, salt uint64) error {
 		count, batchBytes := 1, 256<<10 // Fits into the L2 cache.
 		if isInMemory {
 			data = memory.ViewAt(v.offset)
-			batchBytes = len(data)
+			batchBytes = cmp.Or(len(data), batchBytes)
 		}
 		for count < len(ends) && ends[count]-v.offset <= int64(batchBytes) {
 			count++

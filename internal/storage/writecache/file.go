@@ -18,7 +18,7 @@ type entry struct {
 	cache     *FS
 	chunks    [][]byte // A ring buffer, which holds the end of the file.
 	sizeBytes int64
-	// referenceCount is one for the cache until the eviction, and one for each read in progress. At 0 the chunks are free.
+	// referenceCount is one for the cache until the eviction, and one for each read in progress and each Pinned. At 0 the chunks are free.
 	referenceCount atomic.Int32
 
 	// Guarded by cache.mutex.
@@ -82,6 +82,33 @@ func (r *reader) ReadAt(buffer []byte, offset int64) (int, error) {
 		}
 	}
 	return r.File.ReadAt(buffer, offset)
+}
+
+// Pinned is the content of a closed file, whose memory is not reused before Unpin.
+type Pinned struct{ entry *entry }
+
+// Pin returns the content of a file from Open, or nil if it is not in memory.
+func Pin(file vfs.File) *Pinned {
+	if r, isCached := file.(*reader); isCached && r.entry.tryAcquire() {
+		return &Pinned{r.entry}
+	}
+	return nil
+}
+
+// ViewAt returns the bytes from offset to the end of their chunk. They are read-only, and valid until Unpin.
+func (p *Pinned) ViewAt(offset int64) []byte {
+	if offset < 0 || offset >= p.entry.sizeBytes {
+		return nil
+	}
+	return p.entry.getMemory(offset, p.entry.sizeBytes)
+}
+
+// Unpin must be called once. p can be nil.
+func (p *Pinned) Unpin() {
+	if p != nil {
+		p.entry.release()
+		p.entry = nil
+	}
 }
 
 // writer is a cached file that is being written. It is not safe for concurrent use.
