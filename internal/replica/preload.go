@@ -60,7 +60,7 @@ func (g *group) openPreloadSnapshot() (snapshot *part.Snapshot) {
 		}
 		var err error
 		if totals.FileCount >= minPreloadedPartCount {
-			snapshot, err = g.createSnapshot(manifest.Position{}, part.ReadOptions{}, true)
+			snapshot, err = g.createSnapshot(manifest.Position{}, part.ReadOptions{}, nil, true)
 		}
 		if err == nil {
 			g.preloadedIndex = state.Index()

@@ -58,6 +58,7 @@ func (h *Host) OpenSnapshot(ctx context.Context, tableUUID string, options part.
 
 // waitForSnapshot can return files whose renames are still in the disk queue. A caller that reads them uses OpenSnapshot.
 func (g *group) waitForSnapshot(ctx context.Context, options part.ReadOptions) (snapshot *part.Snapshot, err error) {
+	selection := g.selectPartitions(options)
 	for startedAt := time.Now(); ; {
 		timeout, minimumFault := electionTimeout, registryUnusable
 		if err != nil {
@@ -69,13 +70,13 @@ func (g *group) waitForSnapshot(ctx context.Context, options part.ReadOptions) (
 			}
 		}
 		if options.AllowStale || options.AllowStaleWithoutRegistry && g.hasRegistryFault(ctx, minimumFault) {
-			g.readState(func() { snapshot, err = g.createStaleSnapshot(options.MinimumVersion, options.MaximumIndex) })
+			g.readState(func() { snapshot, err = g.createStaleSnapshot(options.MinimumVersion, options.MaximumIndex, selection) })
 			return snapshot, err
 		}
 		if err != nil && time.Since(startedAt) > timeout {
 			return nil, err
 		}
-		snapshot, err = g.waitForConfirmedSnapshot(ctx, options)
+		snapshot, err = g.waitForConfirmedSnapshot(ctx, options, selection)
 		if !errcode.Is(err, errcode.AllReplicasAreStale) || !options.WaitForLeader || !wait.Sleep(ctx, syncRetryDelay) {
 			return snapshot, err
 		}
@@ -91,7 +92,7 @@ func (g *group) isAwaitingSlowRegistry() bool {
 
 // createStaleSnapshot returns the local parts for a query that was planned at plannedVersion. If the group has not logged
 // the columns of that version yet, they come from the catalog, and an added one has its default.
-func (g *group) createStaleSnapshot(plannedVersion, maximumIndex uint64) (*part.Snapshot, error) {
+func (g *group) createStaleSnapshot(plannedVersion, maximumIndex uint64, selection *partitionSelection) (*part.Snapshot, error) {
 	state, committed, table := g.machine.Manifest(), g.machine.GetTable(), g.table
 	// A power loss can undo the application of the first definition. The catalog's record of the start shows that it is committed.
 	if state.Version == 0 && state.RebuiltIn == 0 && g.machine.IsStarted() && committed.FenceVersion <= plannedVersion && g.machine.CloneJournaledManifest().Version > 0 {
@@ -110,14 +111,14 @@ func (g *group) createStaleSnapshot(plannedVersion, maximumIndex uint64) (*part.
 			table.LastDropVersion = 0
 		}
 	}
-	snapshot, err := g.createSnapshot(manifest.Position{}, part.ReadOptions{MaximumIndex: maximumIndex}, true)
+	snapshot, err := g.createSnapshot(manifest.Position{}, part.ReadOptions{MaximumIndex: maximumIndex}, selection, true)
 	if err == nil {
 		snapshot.Table, snapshot.Deletes = table, g.createDeletes(table)
 	}
 	return snapshot, err
 }
 
-func (g *group) waitForConfirmedSnapshot(ctx context.Context, options part.ReadOptions) (snapshot *part.Snapshot, err error) {
+func (g *group) waitForConfirmedSnapshot(ctx context.Context, options part.ReadOptions, selection *partitionSelection) (snapshot *part.Snapshot, err error) {
 	h := g.host
 	reply, err := g.readConfirmer.confirm(ctx, func(ctx context.Context) (replication.Reply, error) { return h.config.Shards.SubmitRead(ctx, g.id) })
 	if reply.NeedsRegistryCheck && options.WaitForLeader {
@@ -129,7 +130,7 @@ func (g *group) waitForConfirmedSnapshot(ctx context.Context, options part.ReadO
 	catchUpContext, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	waitError := g.waitForState(catchUpContext, func() bool {
-		snapshot, err = g.createSnapshot(reply.Position, options, false)
+		snapshot, err = g.createSnapshot(reply.Position, options, selection, false)
 		return !errcode.Is(err, errcode.AllReplicasAreStale)
 	})
 	if err == nil && snapshot != nil {
@@ -158,7 +159,8 @@ func (g *group) checkDetachedParts(readableIndex uint64) error {
 	return nil
 }
 
-func (g *group) createSnapshot(position manifest.Position, options part.ReadOptions, isStale bool) (*part.Snapshot, error) {
+// createSnapshot runs under the mutex. selection is nil for all partitions.
+func (g *group) createSnapshot(position manifest.Position, options part.ReadOptions, selection *partitionSelection, isStale bool) (*part.Snapshot, error) {
 	index, err := g.getReadableIndex(position)
 	if err == nil && options.IncludeDetached {
 		err = g.checkDetachedParts(index)
@@ -182,9 +184,13 @@ func (g *group) createSnapshot(position manifest.Position, options part.ReadOpti
 	snapshot := &part.Snapshot{Table: g.table, Deletes: g.createDeletes(g.table), RowDigest: g.table.Deletes.GetLastVersion(), Index: index, Stale: isStale, ReportCorrupt: g.reportCorrupt}
 	snapshot.ReportFailedDefault = g.reportFailedDefault
 	var versions []*partstore.PartitionVersion
-	if options.SelectsRejected {
+	isPartial := selection != nil && selection.keys.Table == g.table // Another definition can derive other bounds.
+	switch {
+	case options.SelectsRejected:
 		versions = g.acquireRejectedPartitions(index)
-	} else {
+	case isPartial:
+		versions = g.acquireSelectedPartitions(selection, index, options.IncludeDetached)
+	default:
 		versions = g.acquirePartitions(index, options.IncludeDetached)
 	}
 	snapshot.Partitions = make([]*part.Partition, len(versions))
@@ -192,7 +198,9 @@ func (g *group) createSnapshot(position manifest.Position, options part.ReadOpti
 		snapshot.Partitions[position] = version.Partition
 		snapshot.RowDigest += version.RowDigest
 	}
-	snapshot.KeyBounds = g.lastSnapshot.shareKeyBounds(snapshot)
+	if snapshot.KeyBounds = (&part.KeyBoundsCache{}); !isPartial {
+		snapshot.KeyBounds = g.lastSnapshot.shareKeyBounds(snapshot)
+	}
 	snapshot.Release = func() { s.ReleasePartitions(versions) }
 	snapshot.ReleasePartition = func(index int) { s.ReleasePartitions(versions[index : index+1]) }
 	return snapshot, nil
@@ -206,6 +214,8 @@ type snapshotHints struct {
 	// keyBounds belongs to partitionIDs.
 	partitionIDs []string
 	keyBounds    *part.KeyBoundsCache
+
+	keys partitionKeys
 }
 
 // shareKeyBounds returns the cache for the partitions of snapshot.
@@ -227,13 +237,18 @@ func (g *group) acquirePartitions(index uint64, includesDetached bool) []*partst
 	hints.inventoryVersions = g.machine.Inventory().AppendVersions(hints.inventoryVersions[:0])
 	versions := g.files.ReacquirePartitions(previous, hints.inventoryVersions)
 	for position, id := range g.machine.Inventory().ListPartitions() {
-		if versions[position] == nil && !manifest.IsQueuePartition(id) && !g.isHiddenCopy(id) {
+		if versions[position] == nil && g.isVisiblePartition(id) {
 			versions[position] = g.acquirePartition(state.Partitions[id], index, includesDetached)
 		}
 	}
 	clear(hints.versions)
 	hints.table, hints.versions = g.table, append(hints.versions[:0], versions...)
 	return slices.DeleteFunc(versions, func(version *partstore.PartitionVersion) bool { return version == nil })
+}
+
+// isVisiblePartition reports whether the partition id has rows of the table. It runs under the mutex.
+func (g *group) isVisiblePartition(id string) bool {
+	return !manifest.IsQueuePartition(id) && !g.isHiddenCopy(id)
 }
 
 // isHiddenCopy reports whether the partition id has the rows of an unfinished REPLACE PARTITION. It runs under the mutex.
@@ -261,11 +276,8 @@ func (g *group) acquirePartition(expected *manifest.Partition, index uint64, inc
 	}
 	version := g.files.CreatePartition(expected.ID, served[start:end])
 	version.Partition.DetachedCount = detachedCount
-	if g.layout != nil && !manifest.IsQueuePartition(expected.ID) {
-		tableLayout := g.layout
-		version.Partition.DeriveBounds = func(partitionID string, id schema.ColumnID) (minimum, maximum column.Vector, found bool) {
-			return tableLayout.GetPartitionBounds(manifest.TrimCopyPrefix(partitionID), id)
-		}
+	if g.layout != nil {
+		version.Partition.DeriveBounds = partitionBounds{g.layout}.derive
 	}
 	if isWhole {
 		g.files.CachePartition(version, inventoryVersion)

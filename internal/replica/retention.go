@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/identity/window"
@@ -18,6 +19,8 @@ import (
 
 const (
 	ttlInterval = 10 * time.Second
+	// expiryGroupSize is the number of adjacent partitions that share one analysis of the TTL, which takes about 25 µs.
+	expiryGroupSize = 64
 	// sweepInterval paces the deletion of block IDs whose rows have all been dropped. Each step covers the IDs with one
 	// first byte, so a pass takes 6 hours.
 	sweepInterval = 6 * time.Hour / 256
@@ -64,12 +67,15 @@ func (g *group) dropExpiredParts(ctx context.Context) (readError, err error) {
 	var layout TableLayout
 	var now time.Time
 	var keepsDeletedInserts bool
+	selection, selectionTime := g.selectExpiringPartitions(ctx)
 	g.runLocked(func() {
 		var isLeader bool
-		now, isLeader = g.machine.GetAgreedTime()
+		if now, isLeader = g.machine.GetAgreedTime(); now.After(selectionTime) {
+			selection = nil
+		}
 		if isLeader && g.layout != nil && g.layout.HasTTL() && !g.machine.Manifest().MergesStopped {
 			layout, keepsDeletedInserts = g.layout, g.table.ExpiresRows && g.machine.Manifest().DeletedAt != 0
-			snapshot, _ = g.createSnapshot(manifest.Position{}, part.ReadOptions{}, true) // A leader that lacks parts tries later.
+			snapshot, _ = g.createSnapshot(manifest.Position{}, part.ReadOptions{}, selection, true) // A leader that lacks parts tries later.
 		}
 	})
 	if snapshot == nil {
@@ -95,6 +101,35 @@ func (g *group) dropExpiredParts(ctx context.Context) (readError, err error) {
 	g.logger.Info("dropping parts whose TTL has passed", "count", len(expired))
 	_, err = g.submit(ctx, &replication.Request{Drop: &replication.Drop{Parts: expired, Version: snapshot.Table.Version}})
 	return checked.readError, err
+}
+
+// selectExpiringPartitions omits the groups of partitions whose key bounds show that no row expires until endTime, which is soon.
+func (g *group) selectExpiringPartitions(ctx context.Context) (_ *partitionSelection, endTime time.Time) {
+	var isDue bool
+	g.readState(func() {
+		now, isLeader := g.machine.GetAgreedTime()
+		endTime, isDue = now.Add(ttlInterval), isLeader && g.layout != nil && g.layout.HasTTL()
+	})
+	if !isDue {
+		return nil, endTime
+	}
+	return g.selectPartitions(part.ReadOptions{SelectPartitions: func(keys *part.Snapshot) (indexes []int, err error) {
+		layout, err := g.host.config.CompileTable(keys.Table)
+		for start := 0; start < len(keys.Partitions) && err == nil; start += expiryGroupSize {
+			end := min(start+expiryGroupSize, len(keys.Partitions))
+			mayBeExpired, _ := analyzeExpiry(ctx, layout, endTime.Unix(), func(id schema.ColumnID, t *column.Type) (part.Ranges, error) {
+				ranges, err := keys.GetKeyBounds(id)
+				if err != nil {
+					return ranges, err
+				}
+				return ranges.Unite(t, start, end), nil
+			})
+			for index := start; index < end && mayBeExpired; index++ {
+				indexes = append(indexes, index)
+			}
+		}
+		return indexes, err
+	}}), endTime
 }
 
 // keepArchivedFiles omits those of files from which a materialized view still derives its rows.

@@ -48,3 +48,41 @@ func TestLateRowsGiveResultsOfOnePartition(t *testing.T) {
 	runStatements(t, node, "SYSTEM START MERGES scattered", "OPTIMIZE TABLE scattered FINAL")
 	compareTables()
 }
+
+// The snapshots of scattered omit the partitions that a filter excludes.
+func TestFilterOnManyPartitionsGivesResultsOfOne(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{})
+	node := cluster.Nodes[0]
+	runOnBoth := func(statement string) {
+		runStatements(t, node, strings.ReplaceAll(statement, "TABLE_NAME", "whole"), strings.ReplaceAll(statement, "TABLE_NAME", "scattered"))
+	}
+	compareTables := func() {
+		t.Helper()
+		for index, condition := range []string{
+			"time >= toDateTime(1600000000 + 590 * 3600)", "time BETWEEN 1600000000 + 100 * 3600 AND 1600000000 + 103 * 3600", "time < 1600000000 + 3600",
+			"day = '2020-09-20'", "toYYYYMMDD(time) IN (20200914, 20201001)", "time < 1600000000 OR id = 300", "time > 5000000000", "day > '2020-09-14'",
+			"time IN (SELECT max(time) FROM TABLE_NAME WHERE day < '2020-09-16')", "time < 1600050000 AND id IN (SELECT id - 500 FROM TABLE_NAME WHERE day > '2020-10-01')",
+		} {
+			query := "SELECT toStartOfHour(time) AS hour, sum(id) FROM TABLE_NAME WHERE " + condition + " GROUP BY hour ORDER BY hour"
+			expected := node.Query(t, strings.ReplaceAll(query, "TABLE_NAME", "whole"))
+			if actual := cluster.Nodes[index%len(cluster.Nodes)].Query(t, strings.ReplaceAll(query, "TABLE_NAME", "scattered")); actual != expected {
+				t.Errorf("%s returned %q, expected %q", condition, actual, expected)
+			}
+		}
+	}
+	const columns = "(id UInt64, time DateTime('Asia/Kolkata'), day Date MATERIALIZED toDate(time)%s)"
+	runStatements(t, node, "CREATE TABLE whole "+fmt.Sprintf(columns, "")+" ORDER BY id",
+		"CREATE TABLE scattered "+fmt.Sprintf(columns, ", PROJECTION hours (SELECT toStartOfHour(time), sum(id) GROUP BY ALL)")+" PARTITION BY toStartOfHour(time) ORDER BY id")
+	for _, hours := range []string{"numbers(600) WHERE number % 2 = 0", "numbers(620) WHERE number % 101 = 0", "numbers(700) WHERE number % 2 = 1"} {
+		runOnBoth("INSERT INTO TABLE_NAME SELECT number, 1600000000 + number * 3600 FROM " + hours)
+		compareTables()
+	}
+	runStatements(t, node, "ALTER TABLE scattered MATERIALIZE PROJECTION hours")
+	compareTables()
+	// The last of these hours have expired, and none of the others.
+	runStatements(t, node, "CREATE TABLE expiring (time DateTime) PARTITION BY toStartOfHour(time) ORDER BY time",
+		"INSERT INTO expiring SELECT now() - if(number < 600, number, number + 100) * 3600 FROM numbers(610)",
+		"ALTER TABLE expiring MODIFY TTL time + INTERVAL 650 HOUR", "ALTER TABLE expiring MATERIALIZE TTL")
+	expectResultOnAll(t, cluster, "SELECT count(), uniqExact(toStartOfHour(time)) FROM expiring", "600 600")
+}

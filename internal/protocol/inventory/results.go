@@ -74,6 +74,15 @@ func (p *partition) countMergeable(partition *manifest.Partition) int {
 // ListPartitions returns the IDs of the partitions that have served files, in order. It is valid until the next Reconcile.
 func (v *Inventory) ListPartitions() []string { return v.populated.list() }
 
+// CountListChanges returns a number that changes whenever the result of ListPartitions does.
+func (v *Inventory) CountListChanges() uint64 { return v.populated.changeCount }
+
+// CountPartitions returns the length of ListPartitions.
+func (v *Inventory) CountPartitions() int { return len(v.populated.members) }
+
+// IsListed reports whether ListPartitions has id.
+func (v *Inventory) IsListed(id string) bool { return v.populated.members[id] }
+
 // AppendVersions appends the version of GetServed for each of ListPartitions, without a lookup. No two partitions have the same.
 func (v *Inventory) AppendVersions(versions []uint64) []uint64 {
 	if v.populatedList == nil {

@@ -144,7 +144,7 @@ func (r *fragmentRun) openSnapshot(ctx context.Context) (*part.Snapshot, error) 
 	if snapshot := leases.acquireSnapshot(f.LeaseID, nil); snapshot != nil {
 		return snapshot, nil
 	}
-	snapshot, err := r.executor.config.OpenSnapshot(ctx, f.Source.Table.UUID, f.getReadOptions())
+	snapshot, err := r.executor.config.OpenSnapshot(ctx, f.Source.Table.UUID, r.addPartitionFilter(f.getReadOptions()))
 	if err != nil {
 		return nil, err
 	}

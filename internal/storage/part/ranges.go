@@ -128,17 +128,22 @@ func (l *rangeList) computeUnion() Ranges {
 	return Ranges{[]RangeFlags{union}, column.Repeat(l.Minimum, minimumRow, 1), column.Repeat(l.Maximum, maximumRow, 1)}
 }
 
+// Unite returns one range that covers ranges [start, end) of a column of type t.
+func (r Ranges) Unite(t *column.Type, start, end int) Ranges {
+	list := rangeList{Ranges: Ranges{Flags: r.Flags[start:end]}}
+	if r.Minimum != nil {
+		list.valueType, list.Minimum, list.Maximum = t.WithNullable(false), r.Minimum.Slice(start, end), r.Maximum.Slice(start, end)
+	}
+	return list.computeUnion()
+}
+
 // uniteFrom replaces the ranges from index start, of which there can be none, by their union.
 func (l *rangeList) uniteFrom(start int) {
 	count := len(l.Flags)
 	if count == start+1 {
 		return
 	}
-	last := rangeList{Ranges{Flags: l.Flags[start:]}, l.valueType}
-	if l.valueType != nil {
-		last.Minimum, last.Maximum = l.Minimum.Slice(start, count), l.Maximum.Slice(start, count)
-	}
-	union := last.computeUnion()
+	union := l.Unite(l.valueType, start, count)
 	if l.Flags = l.Flags[:start]; l.valueType != nil {
 		l.Minimum.Truncate(start)
 		l.Maximum.Truncate(start)

@@ -131,6 +131,10 @@ type ReadOptions struct {
 	// CheckIndex, if not nil, can refuse a snapshot with the files up to index. The state of the replica does not change between its last
 	// call and the snapshot.
 	CheckIndex func(index uint64) error
+	// SelectPartitions, if not nil, lets the snapshot of a table with many partitions omit those that the caller would not read. Its
+	// RowDigest then means nothing. keys has a definition of the table, and partitions without files. The result has the
+	// ascending indexes of those that the caller needs for their key bounds. After an error, it gets all.
+	SelectPartitions func(keys *Snapshot) ([]int, error)
 }
 
 // Snapshot is the active parts of one table on one replica. Its files exist until Release is called.

@@ -1,6 +1,8 @@
 package scan
 
 import (
+	"math"
+
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/cast"
@@ -107,4 +109,29 @@ func (s *scanner) pruneByInterval(selected []selectedRange, index int, ranges pa
 		}
 	}
 	return kept
+}
+
+// selectOverlapping is selectAll for ranges, without those of a date or a time that are outside limits.
+func selectOverlapping(limits *cast.Limits, ranges part.Ranges, undecided conditionSet) []selectedRange {
+	switch ranges.Minimum.(type) {
+	case *column.Fixed[uint16]:
+		return selectOverlappingValues[uint16](limits, ranges, undecided)
+	case *column.Fixed[uint32]:
+		return selectOverlappingValues[uint32](limits, ranges, undecided)
+	}
+	return selectAll(len(ranges.Flags), undecided)
+}
+
+func selectOverlappingValues[T uint16 | uint32](limits *cast.Limits, ranges part.Ranges, undecided conditionSet) (selected []selectedRange) {
+	if limits = limits.Intersect(cast.NewLimits(0, math.MaxUint32)); limits.Minimum.Compare(limits.Maximum) > 0 {
+		return nil
+	}
+	minimums, maximums := column.GetValues[T](ranges.Minimum), column.GetValues[T](ranges.Maximum)
+	lowest, highest := limits.Minimum.Low, limits.Maximum.Low
+	for index, flags := range ranges.Flags {
+		if flags != part.HasValue|part.HasBounds || uint64(maximums[index]) >= lowest && uint64(minimums[index]) <= highest {
+			selected = append(selected, selectedRange{index, undecided})
+		}
+	}
+	return selected
 }

@@ -23,13 +23,27 @@ type partitionScan struct {
 	pendingTaskCount atomic.Int64
 }
 
+// SelectPartitions returns the indexes of the partitions whose key bounds do not exclude the filter of request. It uses no file.
+func SelectPartitions(environment *operator.Environment, request Request) ([]int, error) {
+	s, err := newScanner(environment, request)
+	if err != nil {
+		return nil, err
+	}
+	selected, err := s.newWorker().pruneByKeyBounds()
+	return column.MapSlice(selected, func(r selectedRange) int { return r.index }), err
+}
+
+func (w *worker) pruneByKeyBounds() ([]selectedRange, error) {
+	getKeyBounds := func(id schema.ColumnID, _ *column.Type) (part.Ranges, error) { return w.Snapshot.GetKeyBounds(id) }
+	return w.pruneAll(getKeyBounds, len(w.Snapshot.Partitions), 1<<len(w.conditions)-1)
+}
+
 // selectPartitions returns the partitions whose key can satisfy the filter, and releases the others. It tries the bounds of all at
 // once first, because after a start the exact ranges cost a read of every file's footer (journal/999-nodes.md).
 func (s *scanner) selectPartitions(ctx context.Context, threadCount int) ([]*partitionScan, error) {
 	partitions, fileCount := s.Snapshot.Partitions, 0
 	first := s.newWorker()
-	getKeyBounds := func(id schema.ColumnID, _ *column.Type) (part.Ranges, error) { return s.Snapshot.GetKeyBounds(id) }
-	candidates, err := first.prune(getKeyBounds, len(partitions), selectAll(len(partitions), 1<<len(s.conditions)-1))
+	candidates, err := first.pruneByKeyBounds()
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +101,7 @@ func (w *worker) selectFiles(partition *part.Partition, undecided conditionSet) 
 	getRanges = func(id schema.ColumnID, t *column.Type) (part.Ranges, error) {
 		return partition.GetFileRanges(id, t), nil
 	}
-	selected, err = w.prune(getRanges, len(partition.Files), selectAll(len(partition.Files), undecided&w.fileConditions))
+	selected, err = w.pruneAll(getRanges, len(partition.Files), undecided&w.fileConditions)
 	for index := range selected {
 		selected[index].undecided |= undecided &^ w.fileConditions
 	}

@@ -5,9 +5,13 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
+
+// minimumFilteredCount is the number of row sets from which selectOverlapping saves more than it costs.
+const minimumFilteredCount = 16
 
 // selectedRange is a segment or a granule that can hold matching rows.
 type selectedRange struct {
@@ -25,6 +29,27 @@ func selectAll(count int, undecided conditionSet) []selectedRange {
 		selected[index] = selectedRange{index: index, undecided: undecided}
 	}
 	return selected
+}
+
+// pruneAll is prune for count row sets with the same undecided conditions. If the first has an interval, as a time range does, the
+// row sets that it excludes cost two comparisons and no memory.
+func (w *worker) pruneAll(getRanges statistics, count int, undecided conditionSet) ([]selectedRange, error) {
+	position := slices.IndexFunc(w.pruneOrder, func(index int) bool { return undecided&(1<<index) != 0 })
+	if position < 0 || count < minimumFilteredCount || w.conditions[w.pruneOrder[position]].interval == nil {
+		return w.prune(getRanges, count, selectAll(count, undecided))
+	}
+	input := w.conditions[w.pruneOrder[position]].inputs[0]
+	ranges, err := getRanges(w.Columns[input].ID, w.Columns[input].Type)
+	if err != nil {
+		return nil, err
+	}
+	var limits *cast.Limits
+	for index, c := range w.conditions {
+		if undecided&(1<<index) != 0 && c.interval != nil && c.inputs[0] == input {
+			limits = limits.Intersect(c.interval)
+		}
+	}
+	return w.prune(getRanges, count, selectOverlapping(limits, ranges, undecided))
 }
 
 // prune returns those of selected in which all of the undecided conditions can be true. It overwrites selected, whose indexes are below count.
