@@ -52,7 +52,7 @@ func TestSnapshotHasSelectedAndAddedPartitions(t *testing.T) {
 	}
 	checkPartitions(listSelected(func() {}, "1000", "1300"), "1000:1", "1300:1")
 	checkPartitions(listSelected(func() { insertInto(2, "0", "1301", "1304", "2000") }, "1300", "1302"), "0:1", "1300:1", "1301:1", "1302:1", "2000:1")
-	for range len(ids) { // The list is replaced.
+	for range ids { // The list is replaced.
 		listSelected(func() {})
 	}
 	checkPartitions(listSelected(func() {}, "1301"), "1301:1")

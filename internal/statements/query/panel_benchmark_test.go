@@ -154,3 +154,38 @@ func BenchmarkDrainedShard(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkDrainingShard runs the drill's mix of campaign panels on a replica that gets 333 of them and a million rows each second.
+// Its time omits the inserts and the builds of the rollup.
+func BenchmarkDrainingShard(b *testing.B) {
+	const queriesPerPart, partRows, queriesPerRound = 16, 48_000, 256
+	shard, random, keyBounds := newDrainedShard(b), rand.New(rand.NewPCG(1, 1)), &part.KeyBoundsCache{}
+	c := startCluster(b, 1)
+	c.tables["events"], shard.table.ShardCount = shard.table, 1
+	node, queryCount := c.nodes["s1r1"], 0
+	node.executor.config.Projections = shard.projections
+	node.partitions[shard.table.UUID] = shard.partitions
+	node.setIntercept(func(_ context.Context, _ part.ReadOptions, snapshot *part.Snapshot) error {
+		snapshot.KeyBounds = keyBounds
+		return nil
+	})
+	panels := append(slices.Repeat([]workload.Panel{workload.LivePanel}, 7), workload.DayPanel, workload.DayPanel, workload.MonthPanel)
+	for _, usesRollup := range []bool{true, false} {
+		b.Run(fmt.Sprint("rollup=", usesRollup), func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				if queryCount++; queryCount%queriesPerPart == 0 {
+					b.StopTimer()
+					if usesRollup && queryCount%queriesPerRound == 0 {
+						require.NoError(b, shard.projections.Materialize(b.Context(), plan.ListProjections(shard.table)[0]))
+					}
+					shard.addPart(workload.Batch{RowCount: partRows, StartTime: drainTime.Add(-time.Minute), Duration: time.Second})
+					b.StartTimer()
+				}
+				text := workload.BuildCampaignPanelQuery("events", random.Uint32(), panels[random.IntN(len(panels))], drainTime)
+				_, _, err := node.runFormatted(fmt.Sprint(text, " SETTINGS optimize_use_projections = ", column.ToByte(usesRollup)), "TSV")
+				require.NoError(b, err)
+			}
+		})
+	}
+}
