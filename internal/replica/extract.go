@@ -23,7 +23,7 @@ import (
 )
 
 // blockWritesMethod answers with the records of the receiver's block ID index.
-var blockWritesMethod = peer.NewStreamMethod[blockWritesRequest]("replica.blockWrites")
+var blockWritesMethod = peer.NewStreamMethod[blockWritesRequest]("replica.blockWrites").WithClass(peer.TransferClass)
 
 type blockWritesRequest struct {
 	Table string

@@ -21,7 +21,7 @@ import (
 )
 
 // fetchMethod answers with a fileHeader and the bytes of each file that the peer can contribute.
-var fetchMethod = peer.NewStreamMethod[fetchRequest]("replica.fetch")
+var fetchMethod = peer.NewStreamMethod[fetchRequest]("replica.fetch").WithClass(peer.TransferClass)
 
 type fetchRequest struct {
 	Table           string

@@ -32,7 +32,7 @@ const (
 )
 
 // linkMethod carries the messages of all groups, and the heartbeats, from one replica to another.
-var linkMethod = peer.NewStreamMethod[linkRequest]("replica.link")
+var linkMethod = peer.NewStreamMethod[linkRequest]("replica.link").WithClass(peer.LinkClass)
 
 type linkRequest struct {
 	Node    string

@@ -25,7 +25,7 @@ const (
 )
 
 // evidenceMethod answers with one replicaEvidence.
-var evidenceMethod = peer.NewStreamMethod[evidenceRequest]("replica.evidence")
+var evidenceMethod = peer.NewStreamMethod[evidenceRequest]("replica.evidence").WithClass(peer.TransferClass)
 
 type evidenceRequest struct {
 	Table     string

@@ -22,7 +22,7 @@ const (
 )
 
 // snapshotMethod answers with a sequence of snapshotMessage.
-var snapshotMethod = peer.NewStreamMethod[snapshotRequest]("replica.snapshot")
+var snapshotMethod = peer.NewStreamMethod[snapshotRequest]("replica.snapshot").WithClass(peer.TransferClass)
 
 type snapshotRequest struct {
 	Table   string

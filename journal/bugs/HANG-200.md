@@ -8,4 +8,4 @@
 
 **Options, not built.** Cancel with a frame and keep the connection, which needs a cluster format version. Limit the statements that a node coordinates, so that a refusal precedes the fan-out.
 
-**Test.** `TestExpectedFailureCanceledStreamClosesConnection` shows the closed connections, without a flood.
+**Test.** `TestCanceledStreamsKeepTheConnection` shows that a cancellation no longer closes a connection.

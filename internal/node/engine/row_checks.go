@@ -44,7 +44,7 @@ type rowCheckResponse struct {
 	Message string
 }
 
-var checkRowsMethod = peer.NewStreamMethod[rowCheckRequest]("engine.checkRows")
+var checkRowsMethod = peer.NewStreamMethod[rowCheckRequest]("engine.checkRows").WithClass(peer.QueryClass)
 
 // rowCheckProgress is that of one check. While it waits for a slot, the progress of the node's other checks counts.
 type rowCheckProgress struct {

@@ -5,10 +5,13 @@ import (
 	"sync"
 )
 
-// batchBytes is the most that one system call moves beneath TLS.
+// batchBytes is the most data of a stream that one system call writes.
 const batchBytes = 256 << 10
 
-var batchPool = sync.Pool{New: func() any { return new([batchBytes]byte) }}
+// batch has space for batchBytes of data with the frames that precede it, and the overhead of their records.
+type batch [batchBytes + maxQueuedBytes + 2*writeBufferBytes]byte
+
+var batchPool = sync.Pool{New: func() any { return new(batch) }}
 
 // batchingSocket lies between TLS and TCP. crypto/tls makes one system call for each 16 KiB record in
 // each direction, and batching them saves about 15% of the CPU time (journal/peer-transport.md). The buffers are
@@ -16,14 +19,14 @@ var batchPool = sync.Pool{New: func() any { return new([batchBytes]byte) }}
 type batchingSocket struct {
 	net.Conn
 
-	input       *[batchBytes]byte
+	input       *batch
 	unreadInput []byte
 	// isReceiving is set when the last read filled its buffer, so that more input is probably waiting.
 	isReceiving bool
 
 	// outputMutex is needed because TLS also writes alerts from the reading goroutine.
 	outputMutex sync.Mutex
-	output      []byte // nil outside of batchWrites.
+	output      []byte // nil outside of collectRecords.
 }
 
 func (s *batchingSocket) Read(buffer []byte) (count int, err error) {
@@ -33,9 +36,9 @@ func (s *batchingSocket) Read(buffer []byte) (count int, err error) {
 			s.isReceiving = count == len(buffer)
 			return count, err
 		}
-		s.input = batchPool.Get().(*[batchBytes]byte)
+		s.input = batchPool.Get().(*batch)
 		count, err = s.Conn.Read(s.input[:])
-		s.unreadInput, s.isReceiving = s.input[:count], count == batchBytes
+		s.unreadInput, s.isReceiving = s.input[:count], count == len(s.input)
 	}
 	count = copy(buffer, s.unreadInput)
 	if s.unreadInput = s.unreadInput[count:]; len(s.unreadInput) == 0 {
@@ -51,29 +54,19 @@ func (s *batchingSocket) Write(record []byte) (int, error) {
 	if s.output == nil {
 		return s.Conn.Write(record)
 	}
-	if len(s.output)+len(record) > batchBytes {
-		if _, err := s.Conn.Write(s.output); err != nil {
-			return 0, err
-		}
-		s.output = s.output[:0]
-	}
 	s.output = append(s.output, record...)
 	return len(record), nil
 }
 
-// batchWrites runs write, and sends the records that it produces in batches.
-func (s *batchingSocket) batchWrites(write func() error) error {
-	buffer := batchPool.Get().(*[batchBytes]byte)
-	defer batchPool.Put(buffer)
+// collectRecords runs write, and returns the records that it produces, in buffer if they fit. It sends nothing.
+func (s *batchingSocket) collectRecords(buffer *batch, write func() error) ([]byte, error) {
 	s.outputMutex.Lock()
 	s.output = buffer[:0]
 	s.outputMutex.Unlock()
 	err := write()
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
-	if err == nil {
-		_, err = s.Conn.Write(s.output)
-	}
+	records := s.output
 	s.output = nil
-	return err
+	return records, err
 }

@@ -4,13 +4,26 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // sessionIdleTimeout is long, so that a periodic call needs no handshake.
 const sessionIdleTimeout = 5 * time.Minute
 
-var errNoSessions = errors.New("the node runs the previous release")
+var errEarlierRelease = errors.New("the node runs an earlier release")
+
+// sessionSlot holds the session that takes the calls of one class to one node.
+type sessionSlot struct {
+	class       Class
+	streamCount atomic.Int32 // The streams that are open or wait for the session.
+
+	mutex        sync.Mutex     // Guards the fields below. It is taken before the mutex of a session.
+	session      *session       // Can be nil.
+	change       *sessionChange // nil if no call has waited since the last change.
+	isConnecting bool
+}
 
 // sessionChange lets calls wait for the end of a connection attempt, or for the recovery of the present session.
 type sessionChange struct {
@@ -18,7 +31,7 @@ type sessionChange struct {
 	err  error // Of the attempt. It is set before done is closed.
 }
 
-func (c *Client) callMethod(ctx context.Context, nodeName, methodName string, request, response any) error {
+func (c *Client) callMethod(ctx context.Context, class Class, nodeName, methodName string, request, response any) error {
 	// A request is the CBOR value, the payload of a call frame, and the size of that payload in one byte. The timeout comes
 	// last, because it is known only after the wait for a connection.
 	body := acquireBuffer()
@@ -26,8 +39,15 @@ func (c *Client) callMethod(ctx context.Context, nodeName, methodName string, re
 	if err := encodeMessage(body, request); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
-	call, err := c.registerCall(ctx, nodeName)
-	if errors.Is(err, errNoSessions) {
+	var call pendingCall
+	node, err := c.findNode(ctx, nodeName)
+	if err == nil {
+		err = c.waitForSession(ctx, node, &node.slots[class], sessionProtocolVersion, func(s *session) (isRegistered bool) {
+			call, isRegistered = s.registerCall()
+			return isRegistered
+		})
+	}
+	if errors.Is(err, errEarlierRelease) {
 		return c.callOnStream(ctx, nodeName, methodName, request, response)
 	}
 	if err != nil {
@@ -41,7 +61,7 @@ func (c *Client) callMethod(ctx context.Context, nodeName, methodName string, re
 		c.recordFailure(ctx, nodeName)
 		return newTransportError(ctx, nodeName, err, !isSent)
 	}
-	c.getNodes()[nodeName].failureTime.Store(nil)
+	node.failureTime.Store(nil)
 	if result != nil {
 		return result.toError(ctx, nodeName)
 	}
@@ -49,7 +69,7 @@ func (c *Client) callMethod(ctx context.Context, nodeName, methodName string, re
 }
 
 func (c *Client) callOnStream(ctx context.Context, nodeName, methodName string, request, response any) error {
-	stream, err := c.openStream(ctx, nodeName, methodName, request, false)
+	stream, err := c.openStream(ctx, InsertClass, nodeName, methodName, request)
 	if err != nil {
 		return err
 	}
@@ -57,100 +77,117 @@ func (c *Client) callOnStream(ctx context.Context, nodeName, methodName string, 
 	return stream.Receive(response)
 }
 
-// registerCall waits until the node has a session that takes the call.
-func (c *Client) registerCall(ctx context.Context, nodeName string) (pendingCall, error) {
-	for {
-		node, err := c.findNode(ctx, nodeName)
-		if err != nil {
-			return pendingCall{}, err
-		}
-		if node.lacksSessions.Load() {
-			return pendingCall{}, errNoSessions
-		}
-		call, change := c.registerOrConnect(node)
+// selectClassWithFewestHandshakes implements Method.CallWithFewestHandshakes.
+func (c *Client) selectClassWithFewestHandshakes(nodeName string, precedesStream bool) Class {
+	node, isKnown := c.getNodes()[nodeName]
+	if !isKnown || node.slots[ControlClass].hasSession() || !precedesStream && !node.slots[InsertClass].hasSession() {
+		return ControlClass
+	}
+	return InsertClass
+}
+
+// waitForSession waits until register, which is called with the session of slot, reports that this has taken the call.
+// It returns errEarlierRelease if the node precedes minVersion.
+func (c *Client) waitForSession(ctx context.Context, node *nodeState, slot *sessionSlot, minVersion int, register func(*session) bool) error {
+	for !node.precedesVersion(minVersion) {
+		change := c.registerOrConnect(node, slot, max(minVersion, c.getMinVersion()), register)
 		if change == nil {
-			return call, nil
+			return nil
 		}
 		select {
 		case <-change.done:
 			if change.err != nil {
-				return pendingCall{}, change.err
+				return change.err
 			}
 		case <-ctx.Done():
-			c.recordFailure(ctx, nodeName)
-			return pendingCall{}, ctx.Err()
+			c.recordFailure(ctx, node.name)
+			return ctx.Err()
+		}
+		if _, err := c.findNode(ctx, node.name); err != nil {
+			return err
 		}
 	}
+	return errEarlierRelease
 }
 
-// registerOrConnect returns either a call, or the change after which to try again.
-func (c *Client) registerOrConnect(node *nodeState) (pendingCall, *sessionChange) {
-	node.sessionMutex.Lock()
-	defer node.sessionMutex.Unlock()
-	if node.session != nil && node.session.multiplexer.connection.version >= c.getMinVersion() {
-		if call, isRegistered := node.session.registerCall(); isRegistered {
-			return call, nil
+// registerOrConnect returns nil if a session has taken the call, and otherwise the change after which to try again.
+func (c *Client) registerOrConnect(node *nodeState, slot *sessionSlot, minVersion int, register func(*session) bool) *sessionChange {
+	slot.mutex.Lock()
+	defer slot.mutex.Unlock()
+	if slot.session != nil && slot.session.multiplexer.connection.version >= minVersion && register(slot.session) {
+		if slot.class == LinkClass {
+			slot.retireSessionLocked()
 		}
+		return nil
 	}
-	if node.sessionChange == nil {
-		node.sessionChange = &sessionChange{done: make(chan struct{})}
+	if slot.change == nil {
+		slot.change = &sessionChange{done: make(chan struct{})}
 	}
-	if !node.isConnectingSession {
-		node.isConnectingSession = true
-		go c.connectSession(node)
+	if !slot.isConnecting {
+		slot.isConnecting = true
+		go c.connectSession(node, slot)
 	}
-	return pendingCall{}, node.sessionChange
+	return slot.change
 }
 
 // connectSession outlives the calls that wait for it, so that calls with short timeouts make progress even when a
 // handshake takes longer than each of them.
-func (c *Client) connectSession(node *nodeState) {
-	connected, err := c.connectNode(node, true)
+func (c *Client) connectSession(node *nodeState, slot *sessionSlot) {
+	connected, err := c.connectNode(node, slot)
 	if err == nil && connected.version < sessionProtocolVersion {
 		c.releaseConnection(node.name, connected)
-		err = errNoSessions
+		err = errEarlierRelease
 	}
-	node.sessionMutex.Lock()
-	defer node.sessionMutex.Unlock()
-	node.isConnectingSession = false
-	node.announceChangeLocked(err)
+	slot.mutex.Lock()
+	defer slot.mutex.Unlock()
+	slot.isConnecting = false
+	slot.announceChangeLocked(err)
 	if err != nil {
 		return
 	}
-	node.retireSessionLocked()
-	node.session = newSession(connected)
+	slot.retireSessionLocked()
+	slot.session = newSession(connected, c.getWindowBudget(node))
 	go func(started *session) {
 		defer context.AfterFunc(connected.endpoint.ctx, func() { _ = connected.transport.Close() })()
 		started.receiveReplies(func() {
-			node.sessionMutex.Lock()
-			defer node.sessionMutex.Unlock()
-			node.announceChangeLocked(nil)
+			slot.mutex.Lock()
+			defer slot.mutex.Unlock()
+			slot.announceChangeLocked(nil)
 		})
-	}(node.session)
+	}(slot.session)
 	if c.ctx.Err() != nil {
-		node.retireSessionLocked()
+		slot.retireSessionLocked()
 	}
 }
 
-func (n *nodeState) announceChangeLocked(err error) {
-	if change := n.sessionChange; change != nil {
-		n.sessionChange, change.err = nil, err
+func (s *sessionSlot) announceChangeLocked(err error) {
+	if change := s.change; change != nil {
+		s.change, change.err = nil, err
 		close(change.done)
 	}
 }
 
-// retireIdleSession retires the session if no call has started within minIdleTime.
-func (n *nodeState) retireIdleSession(minIdleTime time.Duration) {
-	n.sessionMutex.Lock()
-	defer n.sessionMutex.Unlock()
-	if n.session != nil && n.session.getIdleTime() >= minIdleTime {
-		n.retireSessionLocked()
+func (s *sessionSlot) hasSession() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.session != nil
+}
+
+// retireIdleSessions retires the sessions on which no call has started within minIdleTime.
+func (n *nodeState) retireIdleSessions(minIdleTime time.Duration) {
+	for index := range n.slots {
+		slot := &n.slots[index]
+		slot.mutex.Lock()
+		if slot.session != nil && slot.session.getIdleTime() >= minIdleTime {
+			slot.retireSessionLocked()
+		}
+		slot.mutex.Unlock()
 	}
 }
 
-func (n *nodeState) retireSessionLocked() {
-	if n.session != nil {
-		n.session.retire()
-		n.session = nil
+func (s *sessionSlot) retireSessionLocked() {
+	if s.session != nil {
+		s.session.retire()
+		s.session = nil
 	}
 }

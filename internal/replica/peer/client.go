@@ -23,8 +23,6 @@ const (
 	suspicionDuration = 3 * time.Second
 	// A pooled connection is closed after between one and two sweep intervals without use.
 	idleSweepInterval = 15 * time.Second
-	// The last one to a node lasts as long as a session, so that a periodic query needs no handshake for each shard.
-	lastConnectionSweepCount = int(sessionIdleTimeout / idleSweepInterval)
 )
 
 // ClientConfig configures a Client.
@@ -65,16 +63,27 @@ func newEndpoint(address string) *endpoint {
 
 type nodeState struct {
 	name     string
+	shard    int
 	endpoint *endpoint
 	connectionPool
 	failureTime atomic.Pointer[time.Time] // nil after a success.
-	// lacksSessions says that the last handshake was with the previous release, which takes each call on a stream.
-	lacksSessions atomic.Bool
+	// version is the protocol version of the last handshake, or 0.
+	version atomic.Int32
+	slots   [sessionSlotCount]sessionSlot
+}
 
-	sessionMutex        sync.Mutex     // Guards the fields below. It is taken before the mutex of a session.
-	session             *session       // Can be nil.
-	sessionChange       *sessionChange // nil if no call has waited since the last change.
-	isConnectingSession bool
+func newNodeState(member topology.Node) *nodeState {
+	node := &nodeState{name: member.Name, shard: member.Shard, endpoint: newEndpoint(member.PeerAddress)}
+	for index := range node.slots {
+		node.slots[index].class = min(Class(index), TransferClass)
+	}
+	return node
+}
+
+// precedesVersion reports whether the last handshake was with a release that lacks the protocol version.
+func (n *nodeState) precedesVersion(version int) bool {
+	actual := int(n.version.Load())
+	return actual != 0 && actual < version
 }
 
 // NewClient returns a client that connects on demand.
@@ -96,7 +105,7 @@ func (c *Client) Close() {
 	defer c.mutex.Unlock()
 	for _, node := range c.getNodes() {
 		c.closeIdle(node, len(node.idle))
-		node.retireIdleSession(0)
+		node.retireIdleSessions(0)
 	}
 }
 
@@ -109,13 +118,12 @@ func (c *Client) UpdateAddresses(updated *topology.Topology) {
 	defer c.nodes.Store(&nodes)
 	for _, member := range updated.ListNodes() {
 		if node, ok := nodes[member.Name]; !ok {
-			nodes[member.Name] = &nodeState{name: member.Name, endpoint: newEndpoint(member.PeerAddress)}
-			nodes[member.Name].boundedSlots = make(chan struct{}, maxBoundedStreams)
+			nodes[member.Name] = newNodeState(member)
 		} else if node.endpoint.address != member.PeerAddress {
 			node.endpoint.cancel()
 			node.endpoint = newEndpoint(member.PeerAddress)
 			c.closeIdle(node, len(node.idle))
-			node.retireIdleSession(0)
+			node.retireIdleSessions(0)
 		}
 	}
 }
@@ -133,18 +141,6 @@ func (c *Client) IsSuspected(nodeName string) bool {
 	return failureTime != nil && time.Since(*failureTime) < suspicionDuration
 }
 
-func (c *Client) findConnections(nodeName string) (hasSession, hasIdleStream bool) {
-	node, isKnown := c.getNodes()[nodeName]
-	if !isKnown {
-		return false, false
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	node.sessionMutex.Lock()
-	defer node.sessionMutex.Unlock()
-	return node.session != nil, len(node.idle) > 0
-}
-
 // findNode fails if a call to nodeName cannot start.
 func (c *Client) findNode(ctx context.Context, nodeName string) (*nodeState, error) {
 	node, ok := c.getNodes()[nodeName]
@@ -157,7 +153,8 @@ func (c *Client) findNode(ctx context.Context, nodeName string) (*nodeState, err
 	return node, ctx.Err()
 }
 
-func (c *Client) connectNode(node *nodeState, isSession bool) (*connection, error) {
+// connectNode opens a session for slot, or a connection for the pool if slot is nil.
+func (c *Client) connectNode(node *nodeState, slot *sessionSlot) (*connection, error) {
 	c.mutex.Lock()
 	target := node.endpoint
 	c.mutex.Unlock()
@@ -172,11 +169,13 @@ func (c *Client) connectNode(node *nodeState, isSession bool) (*connection, erro
 		stopWatch := context.AfterFunc(ctx, func() { _ = opened.Close() })
 		connected := newConnection(opened)
 		message := newHello(c.config.Topology, c.getOwnName(), node.name, c.getMinVersion())
-		message.IsSession = isSession
+		if slot != nil {
+			message.IsSession, message.Class = true, slot.class
+		}
 		err = exchangeHello(connected, message)
 		if stopWatch() && err == nil {
 			connected.endpoint = target
-			node.lacksSessions.Store(connected.version < sessionProtocolVersion)
+			node.version.Store(int32(connected.version))
 			return connected, nil
 		}
 		_ = opened.Close()
@@ -199,7 +198,7 @@ func (c *Client) getOwnName() string {
 	return c.config.LocalServer.config.NodeName
 }
 
-func (c *Client) openTransport(ctx context.Context, nodeName, address string) (transport, error) {
+func (c *Client) openTransport(ctx context.Context, nodeName, address string) (sessionTransport, error) {
 	if local := c.config.LocalServer; local != nil && local.config.NodeName == nodeName {
 		clientEnd, serverEnd := newPipeTransports()
 		local.serveTransport(serverEnd, nodeName)
@@ -244,11 +243,7 @@ func (c *Client) closeUnusedConnections() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, node := range c.getNodes() {
-		count := node.unusedCount
-		if node.sweepsSinceRelease++; count > 0 && count == len(node.idle) && node.sweepsSinceRelease <= lastConnectionSweepCount {
-			count--
-		}
-		c.closeIdle(node, count)
-		node.retireIdleSession(sessionIdleTimeout)
+		c.closeIdle(node, node.unusedCount)
+		node.retireIdleSessions(sessionIdleTimeout)
 	}
 }

@@ -27,6 +27,13 @@ const (
 	frameData                         // Raw bytes.
 	frameEnd                          // The sender has finished. The payload is a failure, or empty.
 	framePing                         // In a session only. The server echoes it.
+
+	// The other kinds occur only in a session of protocol 8. They carry a sessionStream, which a frameEnd cancels.
+	frameOpen         // A uint64: the first window of both directions, in bytes.
+	frameWindow       // A uint64: the offset up to which the receiver of this frame may send.
+	frameBytes        // Bytes of the stream.
+	framePartialBytes // Bytes of a write whose next frame follows without a wait for a frameWindow.
+	frameLastBytes    // The last bytes of the handler.
 )
 
 const (
@@ -68,6 +75,7 @@ func (f *failure) toError(ctx context.Context, nodeName string) error {
 var (
 	encoder, decoder = createCodecs()
 	bufferPool       = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+	readerPool       = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, readBufferBytes) }}
 )
 
 func createCodecs() (cbor.UserBufferEncMode, cbor.DecMode) {
@@ -138,8 +146,9 @@ func encodeMessage(output *bytes.Buffer, value any) error {
 type connection struct {
 	transport transport
 	reader    *bufio.Reader
-	version   int  // Of the protocol, from the handshake.
-	isSession bool // From the handshake, on the server.
+	version   int   // Of the protocol, from the handshake.
+	isSession bool  // From the handshake, on the server.
+	class     Class // Of a session.
 	// sender has the name and the peer address of the caller, from the handshake, on the server.
 	sender topology.Node
 	// unreadBytes is the part of the current frame's payload that has not been read.
@@ -149,14 +158,23 @@ type connection struct {
 	// idleTimeout, if not 0, bounds each read from transport. Only the reading goroutine uses it.
 	idleTimeout time.Duration
 	onRead      func() // If not nil, the reading goroutine calls it after each read from transport.
-	// endpoint is what a client has dialed. It is nil in a server.
+	// endpoint is what a client has dialed. It is nil in a server, and for a stream without a connection of its own.
 	endpoint *endpoint
 }
 
 func newConnection(transport transport) *connection {
-	c := &connection{transport: transport}
-	c.reader = bufio.NewReaderSize((*timedReader)(c), readBufferBytes)
+	c := &connection{transport: transport, reader: readerPool.Get().(*bufio.Reader)}
+	c.reader.Reset((*timedReader)(c))
 	return c
+}
+
+// closeAndRecycle closes a connection that no goroutine will use again.
+func (c *connection) closeAndRecycle() {
+	_ = c.transport.Close()
+	c.discardOutput()
+	c.reader.Reset(nil)
+	readerPool.Put(c.reader)
+	c.reader = nil
 }
 
 // timedReader reads the transport of a connection, and closes it if a read outlasts idleTimeout.
@@ -188,12 +206,28 @@ func (c *connection) readHeader() (frameKind, error) {
 		return 0, err
 	}
 	kind := frameKind(header[0])
-	if kind < frameHello || kind > framePing {
+	if kind < frameHello || kind > frameLastBytes {
 		return 0, fmt.Errorf("unknown frame kind %d", kind)
 	}
 	c.unreadBytes = int(binary.LittleEndian.Uint32(header[1:]))
 	_, err = c.reader.Discard(frameHeaderBytes)
 	return kind, err
+}
+
+// readUint64 reads the next 8 bytes of the current frame.
+func (c *connection) readUint64() (uint64, error) {
+	const sizeBytes = 8
+	if c.unreadBytes < sizeBytes {
+		return 0, fmt.Errorf("%d bytes remain in the frame, expected at least %d", c.unreadBytes, sizeBytes)
+	}
+	encoded, err := c.reader.Peek(sizeBytes)
+	if err != nil {
+		return 0, err
+	}
+	value := binary.LittleEndian.Uint64(encoded)
+	c.unreadBytes -= sizeBytes
+	_, err = c.reader.Discard(sizeBytes)
+	return value, err
 }
 
 // readPayload passes the payload of the current frame to consume, which must not retain it.

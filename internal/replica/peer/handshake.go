@@ -14,6 +14,7 @@ import (
 const (
 	minProtocolVersion     = 6 // That of 76083bc.
 	sessionProtocolVersion = 7 // That of 81409328.
+	streamProtocolVersion  = 8 // Its sessions also carry streams.
 	maxProtocolVersion     = 8
 )
 
@@ -49,6 +50,7 @@ type hello struct {
 	member             // The node that the client expects to have reached.
 	Sender      member // Zero if the client is no node.
 	IsSession   bool   // The connection is multiplexed.
+	Class       Class  `cbor:",omitempty"` // Of a session.
 	// SenderAddress is the peer address in the cluster file of Sender. 76083bc sends none.
 	SenderAddress string `cbor:",omitempty"`
 }
@@ -128,7 +130,7 @@ func (s *Server) acceptHello(c *connection, remoteAddress string) error {
 		}
 		return errors.Join(err, c.writeEnd(&failure{Message: err.Error(), IsReplaced: mismatch == nil}))
 	}
-	c.version, c.isSession = min(actual.Version, maxProtocolVersion), actual.IsSession
+	c.version, c.isSession, c.class = min(actual.Version, maxProtocolVersion), actual.IsSession, actual.Class
 	return c.writeHello(acceptance{Version: c.version})
 }
 
@@ -161,7 +163,7 @@ func exchangeHello(c *connection, message hello) error {
 	}
 	var accepted acceptance
 	err = c.readValue(maxControlBytes, &accepted)
-	c.version = accepted.Version
+	c.version, c.class = accepted.Version, message.Class
 	return err
 }
 

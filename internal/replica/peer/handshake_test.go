@@ -105,8 +105,8 @@ func TestSessionOfVersion4EndsAtFinalization(t *testing.T) {
 	require.NoError(t, err)
 	multiplexer := newMultiplexer(connected)
 	exchangePing := func() error {
-		multiplexer.sendFrame(framePing, 0, nil, true)
-		_, _, _, err := multiplexer.receiveMessage()
+		multiplexer.sendFrame(framePing, 0, nil)
+		_, _, _, err := multiplexer.receiveFrame()
 		return err
 	}
 	require.NoError(t, exchangePing())

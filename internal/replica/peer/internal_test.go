@@ -28,12 +28,10 @@ func newTestServer() *Server {
 }
 
 func TestOnlyUnusedConnectionsExpire(t *testing.T) {
-	server := newTestServer()
-	defer server.Close()
-	client := NewClient(ClientConfig{LocalServer: server, Topology: testTopology})
-	defer client.Close()
+	_, client, _ := startFreezableNode(t)
 	runCalls := func(count int) {
 		for range count {
+			client.getNodes()["s1r1"].version.Store(sessionProtocolVersion)
 			stream, err := copyMethod.Open(t.Context(), client, "s1r1", nil)
 			if err != nil {
 				t.Fatal(err)
@@ -50,13 +48,8 @@ func TestOnlyUnusedConnectionsExpire(t *testing.T) {
 			t.Fatalf("%d idle connections after a sweep, expected %d", client.idleCount, concurrentCount)
 		}
 	}
-	for sweepCount := 2; sweepCount <= lastConnectionSweepCount; sweepCount++ {
-		if client.closeUnusedConnections(); client.idleCount != 1 {
-			t.Fatalf("%d idle connections after %d sweeps, expected the last one", client.idleCount, sweepCount)
-		}
-	}
 	if client.closeUnusedConnections(); client.idleCount != 0 {
-		t.Fatalf("%d idle connections after %v, expected 0", client.idleCount, sessionIdleTimeout)
+		t.Fatalf("%d idle connections after a sweep without use, expected 0", client.idleCount)
 	}
 }
 
@@ -68,6 +61,14 @@ type replayTransport struct {
 }
 
 func (t *replayTransport) isClosed() bool { return false }
+
+func (t *replayTransport) setReadInterrupted(bool) {}
+
+func (t *replayTransport) limitRetransmission() {}
+
+func (t *replayTransport) startWrite(head, tail []byte) (func() error, error) {
+	return nil, t.writePair(head, tail)
+}
 
 func (t *replayTransport) writePair(head, tail []byte) error {
 	t.mutex.Lock()
@@ -87,7 +88,7 @@ func FuzzServer(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte, isSession bool) {
 		recorder := &replayTransport{ReadCloser: io.NopCloser(bytes.NewReader(input))}
 		if isSession {
-			server.serveSession(t.Context(), func() {}, newConnection(recorder))
+			server.serveSession(t.Context(), func() {}, newConnection(recorder), "fuzz")
 		} else {
 			server.serveStreams(t.Context(), func() {}, newConnection(recorder), "fuzz")
 		}

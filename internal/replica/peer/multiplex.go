@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"sync"
 )
 
@@ -12,132 +13,234 @@ const (
 	callIDBytes = 8
 	// maxChunkBytes is the most that one message adds to a write. The frames of other calls pass between its chunks.
 	maxChunkBytes = 64 << 10
-	// maxDirectWriteBytes fits into any empty socket buffer.
-	maxDirectWriteBytes = 2 << 10
+	// maxQueuedBytes is the size of the queue from which writeFrame waits for the connection.
+	maxQueuedBytes = 64 << 10
 )
 
-// multiplexer carries the messages of concurrent calls over one connection. The payload of each frame starts with a
-// little-endian uint64 call ID. A message is any number of frameData chunks, and a last frame whose kind is the message's.
-// Any goroutine may send, and one receives.
+// multiplexer carries concurrent calls over one connection. The payload of each frame starts with a little-endian uint64 call ID.
+// A message of a Method is any number of frameData chunks, and a last frame whose kind is the message's. The frames of
+// a StreamMethod belong to a sessionStream. Any goroutine may send, and one receives.
+//
+// A sender writes to the socket itself, but never blocks in it: a new goroutine writes what the socket has not taken.
+// A call can therefore end at any time without leaving half a frame.
 type multiplexer struct {
 	connection *connection
+	transport  sessionTransport
 	incomplete map[uint64]*bytes.Buffer // The chunks received so far, by call ID.
+	// writeTurn has an element while a goroutine writes. Its waiters are served in order. Its holder must write the queue.
+	writeTurn chan struct{}
 
-	mutex      sync.Mutex
-	queued     *bytes.Buffer // The frames for the next write, or nil.
-	dequeued   chan struct{} // If not nil, it is closed when a write takes queued.
-	isFlushing bool
-	// frameCount counts the frames that were ever queued. The peer has read the first confirmedFrameCount.
-	frameCount, confirmedFrameCount uint64
+	mutex   sync.Mutex
+	queued  *bytes.Buffer             // The frames for the next write, or nil.
+	streams map[uint64]*sessionStream // By call ID. It is nil after failStreams.
 }
 
 func newMultiplexer(c *connection) *multiplexer {
-	return &multiplexer{connection: c, incomplete: map[uint64]*bytes.Buffer{}}
+	m := &multiplexer{
+		connection: c, transport: c.transport.(sessionTransport), writeTurn: make(chan struct{}, 1),
+		incomplete: map[uint64]*bytes.Buffer{}, streams: map[uint64]*sessionStream{},
+	}
+	m.transport.limitRetransmission()
+	return m
 }
 
-// receiveMessage returns the next complete message. The caller passes body to releaseBuffer.
-func (m *multiplexer) receiveMessage() (kind frameKind, callID uint64, body *bytes.Buffer, err error) {
+// receiveFrame handles the next frame. If that completes a message, it returns a body, which the caller passes to releaseBuffer.
+func (m *multiplexer) receiveFrame() (kind frameKind, callID uint64, body *bytes.Buffer, err error) {
 	c := m.connection
-	for {
-		if kind, err = c.readHeader(); err != nil {
-			return 0, 0, nil, err
-		}
-		if c.unreadBytes < callIDBytes {
-			return 0, 0, nil, fmt.Errorf("frame of %d bytes, expected a call ID", c.unreadBytes)
-		}
-		err = c.readPayload(callIDBytes+maxChunkBytes, func(payload []byte) error {
-			callID = binary.LittleEndian.Uint64(payload)
-			body = m.incomplete[callID]
-			if body == nil {
-				body = acquireBuffer()
-			}
-			if body.Write(payload[callIDBytes:]); body.Len() > maxControlBytes+MaxMessageBytes {
-				return fmt.Errorf("message of call %d exceeds the limit of %d bytes", callID, MaxMessageBytes)
-			}
-			return nil
-		})
-		if err != nil || kind != frameData {
-			delete(m.incomplete, callID)
-			return kind, callID, body, err
-		}
+	if kind, err = c.readHeader(); err != nil {
+		return 0, 0, nil, err
+	}
+	if callID, err = c.readUint64(); err != nil {
+		return 0, 0, nil, err
+	}
+	if kind > frameOpen {
+		return kind, callID, nil, m.receiveStreamFrame(kind, callID)
+	}
+	if body = m.incomplete[callID]; body == nil {
+		body = acquireBuffer()
+	}
+	sizeBytes := c.unreadBytes
+	if sizeBytes > maxChunkBytes || body.Len()+sizeBytes > maxControlBytes+MaxMessageBytes {
+		return 0, 0, nil, fmt.Errorf("chunk of %d bytes after %d bytes of call %d exceeds the limit", sizeBytes, body.Len(), callID)
+	}
+	body.Grow(sizeBytes)
+	chunk := body.AvailableBuffer()[:sizeBytes]
+	if _, err := io.ReadFull(c.reader, chunk); err != nil {
+		return 0, 0, nil, err
+	}
+	c.unreadBytes = 0
+	if body.Write(chunk); kind == frameData {
 		m.incomplete[callID] = body
+		return kind, callID, nil, nil
+	}
+	delete(m.incomplete, callID)
+	return kind, callID, body, nil
+}
+
+// receiveStreamFrame ignores the frames of a stream that has ended. The next readHeader skips their payload.
+func (m *multiplexer) receiveStreamFrame(kind frameKind, callID uint64) error {
+	stream := m.findStream(callID)
+	if stream == nil {
+		return nil
+	}
+	if kind != frameWindow {
+		return stream.receiveBytes(kind)
+	}
+	limit, err := m.connection.readUint64()
+	if err == nil {
+		stream.raiseSendLimit(int64(limit))
+	}
+	return err
+}
+
+func (m *multiplexer) findStream(callID uint64) *sessionStream {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.streams[callID]
+}
+
+// addStream reports false if the connection has failed, or the ID is in use.
+func (m *multiplexer) addStream(stream *sessionStream) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.streams == nil || m.streams[stream.id] != nil {
+		return false
+	}
+	m.streams[stream.id] = stream
+	return true
+}
+
+func (m *multiplexer) removeStream(callID uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.streams, callID)
+}
+
+// failStreams passes the failure of the connection to its streams. The receiving goroutine calls it last.
+func (m *multiplexer) failStreams(err error) {
+	m.mutex.Lock()
+	streams := m.streams
+	m.streams = nil
+	m.mutex.Unlock()
+	for _, stream := range streams {
+		stream.endRemotely(err)
 	}
 }
 
-// sendMessage returns the number of the message's last frame, and does not retain body. It fails only if ctx ends between two
-// chunks: a failed write closes the connection, which the receiver reports. Unless mayBlock, it never waits in a write.
-func (m *multiplexer) sendMessage(ctx context.Context, kind frameKind, callID uint64, body []byte, mayBlock bool) (uint64, error) {
+// sendMessage does not retain body. It fails only if ctx ends before the last chunk: a failed write closes the connection,
+// which the receiver reports.
+func (m *multiplexer) sendMessage(ctx context.Context, kind frameKind, callID uint64, body []byte) error {
 	for ; len(body) > maxChunkBytes; body = body[maxChunkBytes:] {
-		m.sendFrame(frameData, callID, body[:maxChunkBytes], mayBlock)
-		if err := m.waitUntilDequeued(ctx); err != nil {
-			return 0, err
+		if !m.writeFrame(ctx.Done(), frameData, callID, nil, body[:maxChunkBytes]) || ctx.Err() != nil {
+			return ctx.Err()
 		}
 	}
-	return m.sendFrame(kind, callID, body, mayBlock), nil
+	m.sendFrame(kind, callID, body)
+	return nil
 }
 
-// sendFrame returns the number of the frame. Frames that arrive during a write share the next one.
-func (m *multiplexer) sendFrame(kind frameKind, callID uint64, payload []byte, mayBlock bool) (frameNumber uint64) {
+// sendFrame never waits. Frames that arrive during a write share the next one.
+func (m *multiplexer) sendFrame(kind frameKind, callID uint64, payload []byte) {
 	m.mutex.Lock()
-	// If the peer has read everything, a small write cannot block, and so needs no other goroutine.
-	isDirect := mayBlock || m.confirmedFrameCount == m.frameCount && len(payload) <= maxDirectWriteBytes
+	m.appendFrameLocked(kind, callID, payload, 0)
+	m.flushAndUnlock()
+}
+
+// queueFrame adds a frame to the next write, and starts none.
+func (m *multiplexer) queueFrame(kind frameKind, callID uint64, payload []byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.appendFrameLocked(kind, callID, payload, 0)
+}
+
+// writeFrame sends head and tail as one frame, and retains neither. Unless the frame and the queue are small, it waits for
+// its turn, and does not copy tail. It reports false, and has sent nothing, if canceled is closed first.
+func (m *multiplexer) writeFrame(canceled <-chan struct{}, kind frameKind, callID uint64, head, tail []byte) bool {
+	m.mutex.Lock()
+	if len(tail) == 0 && (m.queued == nil || m.queued.Len() < maxQueuedBytes) {
+		m.appendFrameLocked(kind, callID, head, 0)
+		m.flushAndUnlock()
+		return true
+	}
+	m.mutex.Unlock()
+	select {
+	case m.writeTurn <- struct{}{}:
+	case <-canceled:
+		return false
+	}
+	m.mutex.Lock()
+	m.appendFrameLocked(kind, callID, head, len(tail))
+	m.writeQueuedAndUnlock(tail)
+	return true
+}
+
+func (m *multiplexer) appendFrameLocked(kind frameKind, callID uint64, head []byte, tailBytes int) {
 	if m.queued == nil {
 		m.queued = acquireBuffer()
 	}
-	m.queued.Write(binary.LittleEndian.AppendUint64(appendFrameHeader(m.queued.AvailableBuffer(), kind, callIDBytes+len(payload)), callID))
-	m.queued.Write(payload)
-	m.frameCount++
-	frameNumber, wasFlushing := m.frameCount, m.isFlushing
-	m.isFlushing = true
-	m.mutex.Unlock()
-	if !wasFlushing && (!isDirect || m.writeQueued()) {
-		go func() {
-			for m.writeQueued() {
-				continue
+	m.queued.Write(binary.LittleEndian.AppendUint64(appendFrameHeader(m.queued.AvailableBuffer(), kind, callIDBytes+len(head)+tailBytes), callID))
+	m.queued.Write(head)
+}
+
+func (m *multiplexer) tryTakeTurnLocked() bool {
+	select {
+	case m.writeTurn <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+// flushAndUnlock writes the queue, unless the holder of writeTurn will.
+func (m *multiplexer) flushAndUnlock() {
+	if m.tryTakeTurnLocked() {
+		m.writeQueuedAndUnlock(nil)
+	} else {
+		m.mutex.Unlock()
+	}
+}
+
+// writeQueuedAndUnlock writes the queue and then tail, without blocking. The caller holds writeTurn, and loses it.
+func (m *multiplexer) writeQueuedAndUnlock(tail []byte) {
+	finish := m.startWriteAndUnlock(tail)
+	if finish == nil && !m.passTurn() {
+		return
+	}
+	go func() {
+		for finish == nil || m.finishWrite(finish) {
+			m.mutex.Lock()
+			if finish = m.startWriteAndUnlock(nil); finish == nil && !m.passTurn() {
+				return
 			}
-		}()
-	}
-	return frameNumber
-}
-
-// writeQueued makes one write. If it reports that more frames are queued, the caller must call it again.
-func (m *multiplexer) writeQueued() (hasMore bool) {
-	m.mutex.Lock()
-	frames := m.queued
-	if m.dequeued != nil {
-		close(m.dequeued)
-	}
-	m.queued, m.dequeued = nil, nil
-	m.mutex.Unlock()
-	if err := m.connection.transport.writePair(frames.Bytes(), nil); err != nil {
-		_ = m.connection.transport.Close()
-	}
-	releaseBuffer(frames)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.isFlushing = m.queued != nil
-	return m.isFlushing
-}
-
-func (m *multiplexer) waitUntilDequeued(ctx context.Context) error {
-	m.mutex.Lock()
-	if m.queued != nil && m.dequeued == nil {
-		m.dequeued = make(chan struct{})
-	}
-	dequeued := m.dequeued
-	m.mutex.Unlock()
-	if dequeued != nil {
-		select {
-		case <-dequeued:
-		case <-ctx.Done():
 		}
-	}
-	return ctx.Err()
+	}()
 }
 
-// confirmFrames records that the peer has read the frames up to frameNumber.
-func (m *multiplexer) confirmFrames(frameNumber uint64) {
+// startWriteAndUnlock returns nil, or the function that writes what the socket has not taken.
+func (m *multiplexer) startWriteAndUnlock(tail []byte) (finish func() error) {
+	frames := m.queued
+	m.queued = nil
+	m.mutex.Unlock()
+	defer releaseBuffer(frames)
+	finish, err := m.transport.startWrite(frames.Bytes(), tail)
+	if err != nil {
+		_ = m.transport.Close()
+	}
+	return finish
+}
+
+// finishWrite runs finish, and returns the result of passTurn.
+func (m *multiplexer) finishWrite(finish func() error) (hasTurn bool) {
+	if finish() != nil {
+		_ = m.transport.Close()
+	}
+	return m.passTurn()
+}
+
+// passTurn gives writeTurn to the first waiter. If there is none but frames are queued, the caller keeps it, and must write them.
+func (m *multiplexer) passTurn() (hasTurn bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.confirmedFrameCount = max(m.confirmedFrameCount, frameNumber)
+	<-m.writeTurn
+	return m.queued != nil && m.tryTakeTurnLocked()
 }

@@ -1,15 +1,13 @@
 // Package peer is the node-to-node RPC layer.
 //
-// All calls of Method to one node share a session: one multiplexed connection, on which a cancellation is a
-// frame. A slow node therefore receives no further handshakes, and concurrent frames share a write. The previous
-// release has no sessions, so calls to and from it use streams.
+// The calls of one Class to one node share a session: a lasting, multiplexed connection, on which a cancellation
+// is a frame. A slow node therefore receives no further handshakes, and concurrent frames share a write. Each
+// stream has its own window, so a handler that does not read delays no other call.
 //
-// A call of StreamMethod has a pooled connection to itself, so a part transfer cannot delay a heartbeat or
-// a small call, flow control is TCP's, and bulk data passes between the socket and the caller's buffer
-// without a copy. Cancelling a stream closes its connection, which cancels the context of the handler.
+// A Stream frames messages and raw bytes over a transport of its own. That is a sessionStream, an in-memory pipe
+// for the client's own node, or a pooled connection for an earlier release, whose sessions carry no streams.
 //
-// Messages are CBOR, so only exported fields travel. A call to the client's own node uses an in-memory
-// pipe with the same framing, and therefore has the same semantics as a remote call.
+// Messages are CBOR, so only exported fields travel, also to the client's own node.
 package peer
 
 import (
@@ -98,41 +96,38 @@ func (m Method[Request, Response]) Handle(server *Server, serve func(context.Con
 // Call runs the method on the named node, at most once. ctx bounds the whole call, and its deadline
 // becomes the deadline of the handler.
 func (m Method[Request, Response]) Call(ctx context.Context, client *Client, nodeName string, request *Request) (*Response, error) {
+	return m.callInClass(ctx, client, ControlClass, nodeName, request)
+}
+
+func (m Method[Request, Response]) callInClass(ctx context.Context, client *Client, class Class, nodeName string, request *Request) (*Response, error) {
 	response := new(Response)
-	if err := client.callMethod(ctx, nodeName, m.name, request, response); err != nil {
+	if err := client.callMethod(ctx, class, nodeName, m.name, request, response); err != nil {
 		return nil, err
 	}
 	return response, nil
 }
 
-// CallWithFewestHandshakes is Call on the session or an idle connection for streams, whichever exists. Otherwise it opens the kind that
-// the caller needs next. If a call on a connection for streams times out, that connection is closed.
+// CallWithFewestHandshakes is Call on the session of ControlClass or InsertClass, whichever exists. Otherwise it opens the one
+// that the caller needs next.
 func (m Method[Request, Response]) CallWithFewestHandshakes(ctx context.Context, client *Client, nodeName string, request *Request, precedesStream bool) (*Response, error) {
-	if hasSession, hasIdleStream := client.findConnections(nodeName); hasSession || !hasIdleStream && !precedesStream {
-		return m.Call(ctx, client, nodeName, request)
-	}
-	response := new(Response)
-	if err := client.callOnStream(ctx, nodeName, m.name, request, response); err != nil {
-		return nil, err
-	}
-	return response, nil
+	return m.callInClass(ctx, client, client.selectClassWithFewestHandshakes(nodeName, precedesStream), nodeName, request)
 }
 
 // StreamMethod is a call in which both sides exchange messages and raw bytes after the request.
 type StreamMethod[Request any] struct {
-	name      string
-	isBounded bool
+	name  string
+	class Class
 }
 
-// NewStreamMethod declares a streaming method. name must be unique among all methods.
+// NewStreamMethod declares a streaming method of InsertClass. name must be unique among all methods.
 func NewStreamMethod[Request any](name string) StreamMethod[Request] {
-	return StreamMethod[Request]{name: name}
+	return StreamMethod[Request]{name: name, class: InsertClass}
 }
 
-// NewBoundedStreamMethod declares a streaming method whose calls can flood a node. At most maxBoundedStreams of all such methods
-// are open to one node, and the streams of other methods get a connection first. Open waits until its context ends.
-func NewBoundedStreamMethod[Request any](name string) StreamMethod[Request] {
-	return StreamMethod[Request]{name: name, isBounded: true}
+// WithClass returns the method in another class.
+func (m StreamMethod[Request]) WithClass(class Class) StreamMethod[Request] {
+	m.class = class
+	return m
 }
 
 // Handle registers serve as the handler. When it returns, its output is flushed and the caller's next read reports
@@ -167,8 +162,5 @@ func (m StreamMethod[Request]) Open(ctx context.Context, client *Client, nodeNam
 
 // OpenBuffered is like Open, but the request leaves with the stream's first output, in one system call.
 func (m StreamMethod[Request]) OpenBuffered(ctx context.Context, client *Client, nodeName string, request *Request) (*Stream, error) {
-	if m.isBounded {
-		return client.openBoundedStream(ctx, nodeName, m.name, request)
-	}
-	return client.openStream(ctx, nodeName, m.name, request, false)
+	return client.openStream(ctx, m.class, nodeName, m.name, request)
 }

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"context"
-	"fmt"
 	"slices"
 )
 
@@ -11,24 +10,17 @@ const (
 	maxIdleConnectionCount = 4096
 	// maxHandshakesPerNode bounds the connection attempts of streams, so that a slower node receives fewer handshakes, not more.
 	maxHandshakesPerNode = 2
-	// maxBoundedStreams fits in the pool, so that a flood that ends closes no connection which the next one would open again.
-	maxBoundedStreams = maxIdlePerNode
 )
 
-// connectionPool holds the connections for the streams to one node.
+// connectionPool holds the connections to a node that precedes streamProtocolVersion. Each carries one stream at a time.
 type connectionPool struct {
 	// idle is a stack, so that surplus connections stay unused at the bottom and expire.
 	idle []*connection
 	// unusedCount is the number of connections at the bottom of idle that were not used since the last sweep.
 	unusedCount int
-	// sweepsSinceRelease counts the sweeps since a connection last entered idle.
-	sweepsSinceRelease int
 	// waiters is the queue for the next new or released connection. It is empty unless idle is.
-	// The last boundedWaiterCount are for bounded streams.
-	waiters            []chan acquisition
-	boundedWaiterCount int
-	boundedSlots       chan struct{} // It has an element for each bounded stream that is open or waits for a connection.
-	handshakeCount     int
+	waiters        []chan acquisition
+	handshakeCount int
 }
 
 type acquisition struct {
@@ -39,67 +31,22 @@ type acquisition struct {
 // removeWaiter returns the waiter at index. The caller holds the mutex of the client.
 func (p *connectionPool) removeWaiter(index int) chan acquisition {
 	waiter := p.waiters[index]
-	if index >= len(p.waiters)-p.boundedWaiterCount {
-		p.boundedWaiterCount--
-	}
 	p.waiters = slices.Delete(p.waiters, index, index+1)
 	return waiter
 }
 
-func (c *Client) openBoundedStream(ctx context.Context, nodeName, methodName string, request any) (*Stream, error) {
-	node, err := c.findNode(ctx, nodeName)
-	if err != nil {
-		return nil, newTransportError(ctx, nodeName, err, true)
-	}
-	select {
-	case node.boundedSlots <- struct{}{}:
-	case <-ctx.Done():
-		return nil, newTransportError(ctx, nodeName, ctx.Err(), true)
-	}
-	stream, err := c.openStream(ctx, nodeName, methodName, request, true)
-	if err != nil {
-		<-node.boundedSlots
-		return nil, err
-	}
-	stream.boundedSlots = node.boundedSlots
-	return stream, nil
-}
-
-// openStream leaves the request in the output buffer.
-func (c *Client) openStream(ctx context.Context, nodeName, methodName string, request any, isBounded bool) (*Stream, error) {
-	acquired, err := c.acquireConnection(ctx, nodeName, isBounded)
-	if err != nil {
-		return nil, newTransportError(ctx, nodeName, err, true)
-	}
-	acquired.appendHeader(frameCall, timeoutBytes+len(methodName))
-	acquired.output.Write(appendCall(ctx, acquired.output.AvailableBuffer(), methodName))
-	if err := acquired.appendValue(frameMessage, request); err != nil {
-		acquired.discardOutput()
-		c.releaseConnection(nodeName, acquired)
-		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
-	}
-	stream := &Stream{ctx: ctx, connection: acquired, nodeName: nodeName, client: c}
-	closeTransport := func() { _ = acquired.transport.Close() }
-	stopCallWatch, stopAddressWatch := context.AfterFunc(ctx, closeTransport), context.AfterFunc(acquired.endpoint.ctx, closeTransport)
-	stream.stopWatch = func() bool {
-		isAddressCurrent := stopAddressWatch()
-		return stopCallWatch() && isAddressCurrent
-	}
-	return stream, nil
-}
-
-func (c *Client) acquireConnection(ctx context.Context, nodeName string, isBounded bool) (*connection, error) {
+func (c *Client) acquireConnection(ctx context.Context, nodeName string) (*connection, error) {
 	for {
 		node, err := c.findNode(ctx, nodeName)
 		if err != nil {
 			return nil, err
 		}
-		pooled, waiter := c.popIdleOrEnqueue(node, isBounded)
+		pooled, waiter := c.popIdleOrEnqueue(node)
 		if pooled == nil {
 			return c.waitForConnection(ctx, node, waiter)
 		}
 		// The check finds connections to a process that has exited, before a request is sent into them.
-		if !pooled.transport.isClosed() && pooled.version >= c.getMinVersion() {
+		if !pooled.transport.(sessionTransport).isClosed() && pooled.version >= c.getMinVersion() {
 			return pooled, nil
 		}
 		_ = pooled.transport.Close()
@@ -125,7 +72,7 @@ func (c *Client) waitForConnection(ctx context.Context, node *nodeState, waiter 
 func (c *Client) startHandshakes(node *nodeState) {
 	for ; node.handshakeCount < min(len(node.waiters), maxHandshakesPerNode); node.handshakeCount++ {
 		go func() {
-			connected, err := c.connectNode(node, false)
+			connected, err := c.connectNode(node, nil)
 			if err == nil {
 				c.releaseConnection(node.name, connected)
 			}
@@ -135,7 +82,7 @@ func (c *Client) startHandshakes(node *nodeState) {
 				for _, waiter := range node.waiters {
 					waiter <- acquisition{err: err}
 				}
-				node.waiters, node.boundedWaiterCount = nil, 0
+				node.waiters = nil
 			}
 			node.handshakeCount--
 			c.startHandshakes(node)
@@ -144,17 +91,13 @@ func (c *Client) startHandshakes(node *nodeState) {
 }
 
 // popIdleOrEnqueue returns either an idle connection or a new waiter.
-func (c *Client) popIdleOrEnqueue(node *nodeState, isBounded bool) (*connection, chan acquisition) {
+func (c *Client) popIdleOrEnqueue(node *nodeState) (*connection, chan acquisition) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	last := len(node.idle) - 1
 	if last < 0 {
 		waiter := make(chan acquisition, 1)
-		if isBounded {
-			node.waiters, node.boundedWaiterCount = append(node.waiters, waiter), node.boundedWaiterCount+1
-		} else {
-			node.waiters = slices.Insert(node.waiters, len(node.waiters)-node.boundedWaiterCount, waiter)
-		}
+		node.waiters = append(node.waiters, waiter)
 		c.startHandshakes(node)
 		return nil, waiter
 	}
@@ -165,12 +108,16 @@ func (c *Client) popIdleOrEnqueue(node *nodeState, isBounded bool) (*connection,
 	return pooled, nil
 }
 
-// releaseConnection pools a connection on which the node has just answered.
+// releaseConnection takes a connection on which the node has just answered. It pools one that the client has dialed.
 func (c *Client) releaseConnection(nodeName string, released *connection) {
 	node := c.getNodes()[nodeName]
+	node.failureTime.Store(nil)
+	if released.endpoint == nil {
+		released.closeAndRecycle()
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	node.failureTime.Store(nil)
 	if released.endpoint != node.endpoint || released.version < c.getMinVersion() {
 		_ = released.transport.Close()
 		return
@@ -183,7 +130,7 @@ func (c *Client) releaseConnection(nodeName string, released *connection) {
 		_ = released.transport.Close()
 		return
 	}
-	node.idle, node.sweepsSinceRelease = append(node.idle, released), 0
+	node.idle = append(node.idle, released)
 	c.idleCount++
 }
 

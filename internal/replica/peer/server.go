@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"lodestone.example/lodestone.git/internal/foundation/clientconn"
+	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
@@ -139,7 +140,7 @@ func (s *Server) startGoroutine(run func()) bool {
 
 // serveTransport serves the calls of one connection in the background. The server never closes an idle
 // connection, so a client cannot send a request into a close that is in transit.
-func (s *Server) serveTransport(transport transport, remoteAddress string) {
+func (s *Server) serveTransport(transport sessionTransport, remoteAddress string) {
 	s.connectionCount.Add(1)
 	handshakeSlot := s.handshakes.AdmitConnection(transport)
 	isStarted := s.startGoroutine(func() {
@@ -158,7 +159,7 @@ func (s *Server) serveTransport(transport transport, remoteAddress string) {
 		}
 		defer s.trackSender(c, cancel)()
 		if c.isSession {
-			s.serveSession(ctx, cancel, c)
+			s.serveSession(ctx, cancel, c, remoteAddress)
 		} else {
 			s.serveStreams(ctx, cancel, c, remoteAddress)
 		}
@@ -168,12 +169,13 @@ func (s *Server) serveTransport(transport transport, remoteAddress string) {
 	}
 }
 
+// serveStreams serves a connection from the pool of a client, which carries one stream at a time.
 func (s *Server) serveStreams(ctx context.Context, cancel context.CancelFunc, c *connection, remoteAddress string) {
 	connectTime := time.Now()
 	var callStart atomic.Int64 // The time from connectTime to the start of the running call, or 0.
 	var checkTimer atomic.Pointer[time.Timer]
 	checkTimer.Store(time.AfterFunc(time.Hour, func() {
-		if c.transport.isClosed() {
+		if c.transport.(sessionTransport).isClosed() {
 			cancel()
 		} else if start := callStart.Load(); start != 0 {
 			age := time.Since(connectTime) - time.Duration(start)
@@ -189,28 +191,69 @@ func (s *Server) serveStreams(ctx context.Context, cancel context.CancelFunc, c 
 		if kind != frameCall {
 			continue // Input that the previous handler did not read.
 		}
-		methodName, timeout, err := readCall(c)
-		if err != nil || c.version < s.getMinVersion() {
-			return
-		}
 		callStart.Store(max(1, int64(time.Since(connectTime))))
 		checkTimer.Load().Reset(cancellationCheckInterval)
-		stream := &Stream{connection: c, nodeName: remoteAddress}
-		result := s.runStreamHandler(ctx, methodName, timeout, stream)
+		result, isUsable := s.serveStream(ctx, c, remoteAddress)
 		callStart.Store(0)
 		checkTimer.Load().Stop()
-		stream.isClosed.Store(true)
-		// A goroutine that the handler left behind still uses the connection.
-		if !stream.readMutex.TryLock() || !stream.writeMutex.TryLock() {
-			return
-		}
-		stream.readMutex.Unlock()
-		stream.writeMutex.Unlock()
-		// When the server closes, the caller must see a transport failure and not the handler's cancellation.
-		if ctx.Err() != nil || c.writeEnd(result) != nil {
+		if !isUsable || c.writeEnd(result) != nil {
 			return
 		}
 	}
+}
+
+// openLocalStream returns the caller's end of a stream from the server's own node. It needs no handshake and no session.
+func (s *Server) openLocalStream() (*connection, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx.Err() != nil {
+		return nil, errors.New("the peer server is closed")
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	clientEnd, serverEnd := newPipeTransports()
+	clientEnd.onClose, serverEnd.onClose = cancel, cancel
+	opened, served := newConnection(clientEnd), newConnection(serverEnd)
+	opened.version, served.version = maxProtocolVersion, maxProtocolVersion
+	s.goroutines.Add(1)
+	cores.Go(func() {
+		defer s.goroutines.Done()
+		defer cancel()
+		defer context.AfterFunc(s.ctx, func() { _ = serverEnd.Close() })()
+		s.serveSingleStream(ctx, served, s.config.NodeName, serverEnd.input.discardWrites)
+	})
+	return opened, nil
+}
+
+// serveSingleStream serves the one call of c, and closes it. It calls beforeEnd before the last write.
+func (s *Server) serveSingleStream(ctx context.Context, c *connection, remoteAddress string, beforeEnd func()) {
+	if kind, err := c.readHeader(); err == nil && kind == frameCall {
+		if result, isUsable := s.serveStream(ctx, c, remoteAddress); isUsable {
+			beforeEnd()
+			_ = c.writeEnd(result) // After a failure, the caller sees the close.
+			c.closeAndRecycle()
+			return
+		}
+	}
+	_ = c.transport.Close()
+}
+
+// serveStream runs the handler of the current call frame. If isUsable, the caller sends result, and otherwise it closes c.
+func (s *Server) serveStream(ctx context.Context, c *connection, remoteAddress string) (result *failure, isUsable bool) {
+	methodName, timeout, err := readCall(c)
+	if err != nil || c.version < s.getMinVersion() {
+		return nil, false
+	}
+	stream := &Stream{connection: c, nodeName: remoteAddress}
+	result = s.runStreamHandler(ctx, methodName, timeout, stream)
+	stream.isClosed.Store(true)
+	// A goroutine that the handler left behind still uses the connection.
+	if !stream.readMutex.TryLock() || !stream.writeMutex.TryLock() {
+		return nil, false
+	}
+	stream.readMutex.Unlock()
+	stream.writeMutex.Unlock()
+	// When the server closes, the caller must see a transport failure and not the handler's cancellation.
+	return result, ctx.Err() == nil && s.ctx.Err() == nil
 }
 
 func readCall(c *connection) (methodName string, timeout time.Duration, err error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,17 +17,21 @@ const (
 	pingTimeout = time.Second
 )
 
-// session is the caller's end of the connection that carries all calls of Method to one node.
+// session is the caller's end of the connection that carries the calls of one Class to one node.
 type session struct {
 	multiplexer *multiplexer
 
 	mutex       sync.Mutex
 	calls       map[uint64]chan<- reply // By call ID.
-	lastCallID  uint64
-	lastUseTime time.Time
-	// requestTime and pingTime are those of the first request and the ping since the last received message, or zero.
+	streamCount int
+	// windowBudgetBytes is the budget for first windows, less the first writes of the open streams. It can be negative.
+	windowBudgetBytes int64
+	lastCallID        uint64
+	lastUseTime       time.Time
+	// requestTime and pingTime are those of the first request and the ping since the last received frame, or zero.
 	requestTime, pingTime time.Time
-	isRetired             bool // It takes no more calls, and closes after the last.
+	receiveTime           time.Time // Of the last received frame.
+	isRetired             bool      // It takes no more calls, and closes after the last.
 }
 
 // reply is a message from the server, or the failure of the connection.
@@ -43,86 +48,164 @@ type pendingCall struct {
 	replies <-chan reply
 }
 
-func newSession(c *connection) *session {
-	return &session{multiplexer: newMultiplexer(c), calls: map[uint64]chan<- reply{}, lastUseTime: time.Now()}
+func newSession(c *connection, windowBudgetBytes int64) *session {
+	now := time.Now()
+	return &session{multiplexer: newMultiplexer(c), calls: map[uint64]chan<- reply{}, windowBudgetBytes: windowBudgetBytes, lastUseTime: now, receiveTime: now}
 }
 
-// registerCall reports false if the session is closed, retired or unresponsive.
-func (s *session) registerCall() (pendingCall, bool) {
+// admitCall runs register with mutex and the ID of a new call. It reports false if the session is closed, retired or unresponsive.
+func (s *session) admitCall(register func(callID uint64) bool) bool {
 	// The check finds a connection to a process that has exited, before a request is sent into it.
-	if s.multiplexer.connection.transport.isClosed() {
-		return pendingCall{}, false
+	if s.multiplexer.transport.isClosed() {
+		return false
 	}
 	now := time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isRetired || s.isUnresponsiveLocked() {
-		return pendingCall{}, false
+		return false
 	}
-	s.sendDuePingLocked(now)
 	if s.requestTime.IsZero() {
 		s.requestTime = now
 	}
-	replies := make(chan reply, 1)
+	if s.startDuePingLocked(s.requestTime) {
+		s.multiplexer.sendFrame(framePing, 0, nil)
+	}
 	s.lastCallID++
-	s.calls[s.lastCallID], s.lastUseTime = replies, now
-	return pendingCall{session: s, id: s.lastCallID, replies: replies}, true
+	s.lastUseTime = now
+	return register(s.lastCallID)
+}
+
+func (s *session) registerCall() (call pendingCall, isRegistered bool) {
+	isRegistered = s.admitCall(func(callID uint64) bool {
+		replies := make(chan reply, 1)
+		s.calls[callID], call = replies, pendingCall{session: s, id: callID, replies: replies}
+		return true
+	})
+	return call, isRegistered
+}
+
+// registerStream returns nil if the session takes no calls. Otherwise the end of the stream decrements slotStreamCount.
+func (s *session) registerStream(slotStreamCount *atomic.Int32) *connection {
+	var stream *sessionStream
+	var chargedBytes int64 // mutex guards it. It is -1 after the end of the stream.
+	isRegistered := s.admitCall(func(callID uint64) bool {
+		windowBytes := min(max(s.windowBudgetBytes, minWindowBytes), maxWindowBytes)
+		if s.multiplexer.connection.class == QueryClass {
+			windowBytes = minWindowBytes
+		}
+		stream = newSessionStream(s.multiplexer, callID, windowBytes)
+		stream.onFirstWrite = func(sizeBytes int) {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if chargedBytes == 0 {
+				chargedBytes = min(int64(sizeBytes), windowBytes)
+				s.windowBudgetBytes -= chargedBytes
+			}
+		}
+		stream.onClose = func(needsCancelFrame bool) {
+			slotStreamCount.Add(-1)
+			s.endCall(callID, needsCancelFrame, func() {
+				s.streamCount--
+				s.windowBudgetBytes += chargedBytes
+				chargedBytes = -1
+			})
+		}
+		if !s.multiplexer.addStream(stream) {
+			return false
+		}
+		s.streamCount++
+		return true
+	})
+	if !isRegistered {
+		return nil
+	}
+	opened := newConnection(stream)
+	opened.version = s.multiplexer.connection.version
+	return opened
+}
+
+// endCall runs unregister with mutex. A cancellation on a silent connection includes a ping.
+func (s *session) endCall(callID uint64, needsCancelFrame bool, unregister func()) {
+	s.mutex.Lock()
+	if unregister(); needsCancelFrame && s.startDuePingLocked(s.receiveTime) {
+		s.multiplexer.queueFrame(framePing, 0, nil)
+	}
+	s.closeIfDrainedLocked()
+	s.mutex.Unlock()
+	if needsCancelFrame {
+		s.multiplexer.sendFrame(frameEnd, callID, nil)
+	}
 }
 
 func (s *session) isUnresponsiveLocked() bool {
 	return !s.pingTime.IsZero() && time.Since(s.pingTime) > pingTimeout
 }
 
-func (s *session) sendDuePingLocked(now time.Time) {
-	if s.pingTime.IsZero() && !s.requestTime.IsZero() && now.Sub(s.requestTime) > pingDelay {
-		s.pingTime = now
-		s.multiplexer.sendFrame(framePing, 0, nil, false)
+// startDuePingLocked reports whether the caller must send a ping, because nothing has arrived for pingDelay since silenceStart.
+func (s *session) startDuePingLocked(silenceStart time.Time) bool {
+	if !s.pingTime.IsZero() || time.Since(silenceStart) <= pingDelay {
+		return false
 	}
+	s.pingTime = time.Now()
+	return true
 }
 
 // exchange sends request and waits for the reply. isSent is false if the handler cannot have run.
 func (p pendingCall) exchange(ctx context.Context, request []byte) (received reply, isSent bool) {
 	s := p.session
-	frameNumber, err := s.multiplexer.sendMessage(ctx, frameCall, p.id, request, false)
+	err := s.multiplexer.sendMessage(ctx, frameCall, p.id, request)
 	if err == nil {
 		select {
 		case received = <-p.replies:
-			s.multiplexer.confirmFrames(frameNumber)
 			return received, true
 		case <-ctx.Done():
 		}
 	}
-	s.multiplexer.sendFrame(frameEnd, p.id, nil, false)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.sendDuePingLocked(time.Now())
-	delete(s.calls, p.id)
-	s.closeIfDrainedLocked()
+	s.endCall(p.id, true, func() { delete(s.calls, p.id) })
 	return reply{err: ctx.Err()}, err == nil
 }
 
 // receiveReplies runs until the connection fails. It calls onRecovery when an unresponsive session takes calls again.
 func (s *session) receiveReplies(onRecovery func()) {
 	for {
-		kind, callID, body, err := s.multiplexer.receiveMessage()
+		kind, callID, body, err := s.multiplexer.receiveFrame()
 		if err != nil {
 			s.failCalls(err)
+			s.multiplexer.failStreams(err)
 			return
 		}
-		s.mutex.Lock()
-		replies, wasUnresponsive := s.calls[callID], s.isUnresponsiveLocked()
-		s.requestTime, s.pingTime = time.Time{}, time.Time{}
-		delete(s.calls, callID)
-		s.closeIfDrainedLocked()
-		s.mutex.Unlock()
-		if replies != nil {
-			replies <- reply{kind: kind, body: body}
-		} else {
-			releaseBuffer(body)
-		}
-		if wasUnresponsive {
+		if s.recordFrame() {
 			onRecovery()
 		}
+		if body != nil {
+			s.deliverReply(callID, reply{kind: kind, body: body})
+		}
+	}
+}
+
+// recordFrame records that the connection works, and reports whether the session was unresponsive.
+func (s *session) recordFrame() (wasUnresponsive bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	wasUnresponsive = s.isUnresponsiveLocked()
+	s.requestTime, s.pingTime, s.receiveTime = time.Time{}, time.Time{}, time.Now()
+	return wasUnresponsive
+}
+
+func (s *session) deliverReply(callID uint64, received reply) {
+	s.mutex.Lock()
+	replies := s.calls[callID]
+	delete(s.calls, callID)
+	s.closeIfDrainedLocked()
+	s.mutex.Unlock()
+	if replies != nil {
+		replies <- received
+		return
+	}
+	releaseBuffer(received.body)
+	if stream := s.multiplexer.findStream(callID); stream != nil {
+		stream.endRemotely(errStreamReset)
 	}
 }
 
@@ -133,7 +216,7 @@ func (s *session) failCalls(err error) {
 		replies <- reply{err: err}
 	}
 	s.calls, s.isRetired = nil, true
-	s.closeIfDrainedLocked()
+	_ = s.multiplexer.transport.Close()
 }
 
 // retire closes the connection once the calls in progress have ended.
@@ -145,8 +228,8 @@ func (s *session) retire() {
 }
 
 func (s *session) closeIfDrainedLocked() {
-	if s.isRetired && len(s.calls) == 0 {
-		_ = s.multiplexer.connection.transport.Close()
+	if s.isRetired && len(s.calls) == 0 && s.streamCount == 0 {
+		_ = s.multiplexer.transport.Close()
 	}
 }
 

@@ -3,6 +3,7 @@ package peer
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"sync"
 	"time"
@@ -12,41 +13,83 @@ import (
 
 // serverSession runs the calls that arrive on one multiplexed connection.
 type serverSession struct {
-	server      *Server
-	multiplexer *multiplexer
-	handlers    sync.WaitGroup
+	server        *Server
+	multiplexer   *multiplexer
+	remoteAddress string
+	handlers      sync.WaitGroup
 
 	mutex   sync.Mutex
 	cancels map[uint64]context.CancelFunc // Of the running calls, by ID.
 }
 
 // serveSession returns when the connection has failed and its handlers have returned. cancel ends ctx.
-func (s *Server) serveSession(ctx context.Context, cancel context.CancelFunc, c *connection) {
-	served := &serverSession{server: s, multiplexer: newMultiplexer(c), cancels: map[uint64]context.CancelFunc{}}
-	for served.serveMessage(ctx) == nil {
-		continue
+func (s *Server) serveSession(ctx context.Context, cancel context.CancelFunc, c *connection, remoteAddress string) {
+	served := &serverSession{server: s, remoteAddress: remoteAddress, multiplexer: newMultiplexer(c), cancels: map[uint64]context.CancelFunc{}}
+	var err error
+	for err == nil {
+		err = served.serveFrame(ctx)
 	}
 	cancel()
+	served.multiplexer.failStreams(err)
 	served.handlers.Wait()
 }
 
-func (s *serverSession) serveMessage(ctx context.Context) error {
-	kind, callID, body, err := s.multiplexer.receiveMessage()
+func (s *serverSession) serveFrame(ctx context.Context) error {
+	kind, callID, body, err := s.multiplexer.receiveFrame()
 	switch {
-	case err != nil:
+	case err != nil || body == nil:
 		return err
 	case s.multiplexer.connection.version < s.server.getMinVersion():
 		return fmt.Errorf("protocol version %d is excluded", s.multiplexer.connection.version)
 	case kind == frameCall:
 		return s.startCall(ctx, callID, body)
+	case kind == frameOpen:
+		err = s.openStream(ctx, callID, body.Bytes())
 	case kind == frameEnd:
 		s.cancelCall(callID)
+		if stream := s.multiplexer.findStream(callID); stream != nil {
+			stream.endRemotely(errStreamReset)
+			_ = stream.Close()
+		}
 	case kind == framePing:
-		s.handlers.Go(func() { s.multiplexer.sendFrame(framePing, 0, nil, true) })
+		s.multiplexer.sendFrame(framePing, 0, nil)
 	default:
 		return fmt.Errorf("unexpected frame kind %d", kind)
 	}
 	releaseBuffer(body)
+	return err
+}
+
+// openStream adds a stream. Its handler starts with the first input, so that it does not have to wait for the request.
+func (s *serverSession) openStream(connectionContext context.Context, callID uint64, payload []byte) error {
+	if len(payload) != 8 {
+		return fmt.Errorf("open frame of %d bytes, expected 8", len(payload))
+	}
+	windowBytes := binary.LittleEndian.Uint64(payload)
+	if windowBytes < minWindowBytes || windowBytes > maxWindowBytes {
+		return fmt.Errorf("window of %d bytes, expected %d to %d", windowBytes, minWindowBytes, maxWindowBytes)
+	}
+	ctx, cancel := context.WithCancel(connectionContext)
+	stream := newSessionStream(s.multiplexer, callID, int64(windowBytes))
+	stream.isServer, stream.isAnnounced = true, true
+	stream.onClose = func(needsCancelFrame bool) {
+		if cancel(); needsCancelFrame {
+			s.multiplexer.sendFrame(frameEnd, callID, nil)
+		}
+	}
+	stream.onInput = func() {
+		s.handlers.Add(1)
+		cores.Go(func() {
+			defer s.handlers.Done()
+			c := newConnection(stream)
+			c.version = s.multiplexer.connection.version
+			s.server.serveSingleStream(ctx, c, s.remoteAddress, func() { stream.isLastWrite = true })
+		})
+	}
+	if !s.multiplexer.addStream(stream) {
+		cancel()
+		return fmt.Errorf("stream %d is opened twice", callID)
+	}
 	return nil
 }
 
@@ -93,7 +136,7 @@ func (s *serverSession) startCall(connectionContext context.Context, callID uint
 			body.Reset()
 			_ = encodeMessage(body, result) // The caller reports an empty body as a transport failure.
 		}
-		_, _ = s.multiplexer.sendMessage(connectionContext, kind, callID, body.Bytes(), true) // It fails only with the connection.
+		_ = s.multiplexer.sendMessage(connectionContext, kind, callID, body.Bytes()) // It fails only with the connection.
 	})
 	return nil
 }

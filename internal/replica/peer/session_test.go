@@ -27,13 +27,13 @@ type freezableListener struct {
 }
 
 type freezableTransport struct {
-	transport
+	sessionTransport
 	listener *freezableListener
 	number   int32
 }
 
 func (t freezableTransport) Read(buffer []byte) (int, error) {
-	count, err := t.transport.Read(buffer)
+	count, err := t.sessionTransport.Read(buffer)
 	if t.number <= t.listener.frozenCount.Load() {
 		<-t.listener.resumed.Done()
 	}
@@ -172,7 +172,7 @@ func TestStreamsToFrozenNodeShareHandshakes(t *testing.T) {
 	listener.frozenCount.Store(1000)
 	var waiters []chan acquisition
 	for range 50 {
-		_, waiter := client.popIdleOrEnqueue(client.getNodes()["s1r1"], false)
+		_, waiter := client.popIdleOrEnqueue(client.getNodes()["s1r1"])
 		waiters = append(waiters, waiter)
 	}
 	for _, waiter := range waiters {
@@ -185,15 +185,19 @@ func TestStreamsToFrozenNodeShareHandshakes(t *testing.T) {
 
 // steppedTransport passes each write to the test, and then waits for it.
 type steppedTransport struct {
-	transport
+	sessionTransport
 	writeSizes chan int
 	proceed    chan struct{}
 }
 
-func (t steppedTransport) writePair(head, _ []byte) error {
-	t.writeSizes <- len(head)
-	<-t.proceed
-	return nil
+func (t steppedTransport) limitRetransmission() {}
+
+func (t steppedTransport) startWrite(head, tail []byte) (func() error, error) {
+	t.writeSizes <- len(head) + len(tail)
+	return func() error {
+		<-t.proceed
+		return nil
+	}, nil
 }
 
 func TestSmallFramesShareAWriteAndPassALargeMessage(t *testing.T) {
@@ -202,12 +206,11 @@ func TestSmallFramesShareAWriteAndPassALargeMessage(t *testing.T) {
 	m := newMultiplexer(newConnection(stepped))
 	var sender errgroup.Group
 	sender.Go(func() error {
-		_, err := m.sendMessage(t.Context(), frameCall, 1, make([]byte, chunkCount*maxChunkBytes), false)
-		return err
+		return m.sendMessage(t.Context(), frameCall, 1, make([]byte, chunkCount*maxChunkBytes))
 	})
 	<-stepped.writeSizes
 	for range smallCount {
-		m.sendFrame(framePing, 0, nil, false)
+		m.sendFrame(framePing, 0, nil)
 	}
 	close(stepped.proceed)
 	if sizeBytes := <-stepped.writeSizes - smallCount*overheadBytes; sizeBytes != 0 && sizeBytes != overheadBytes+maxChunkBytes {

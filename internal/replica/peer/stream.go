@@ -12,21 +12,17 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
-// closeTimeout is how long Close lets the end frame arrive before it closes the connection.
-const closeTimeout = 20 * time.Millisecond
-
 // Stream is one side of a call. Messages and raw bytes share one order: the receiver must read them as
 // they were sent. Output is buffered until Flush, until a read on the same side would block, or until
 // 32 KiB are pending. One goroutine may read while another writes, and Close interrupts both.
 type Stream struct {
-	ctx          context.Context
-	connection   *connection
-	nodeName     string
-	client       *Client       // nil in a handler.
-	stopWatch    func() bool   // Detaches the connection from ctx. nil in a handler.
-	boundedSlots chan struct{} // If not nil, Close takes one element.
-	isClosed     atomic.Bool
-	isBroken     atomic.Bool // The connection is closed.
+	ctx        context.Context
+	connection *connection
+	nodeName   string
+	client     *Client     // nil in a handler.
+	stopWatch  func() bool // Detaches the connection from ctx. nil in a handler.
+	isClosed   atomic.Bool
+	isBroken   atomic.Bool // The transport is closed.
 
 	readMutex sync.Mutex
 	frameKind frameKind // The kind of the frame that has unread payload, or 0.
@@ -52,7 +48,7 @@ func (s *Stream) ReceiveWithProgress(message any, onRead func()) error {
 	return s.Receive(message)
 }
 
-// InterruptOnCancel closes a handler's connection when ctx ends, which interrupts its reads and writes. The handler
+// InterruptOnCancel breaks a handler's stream when ctx ends, which interrupts its reads and writes. The handler
 // must call stop before it returns.
 func (s *Stream) InterruptOnCancel(ctx context.Context) (stop func()) {
 	closeTransport := func() { _ = s.connection.transport.Close() }
@@ -134,7 +130,7 @@ func (s *Stream) Receive(message any) error {
 	return s.readError
 }
 
-// Read reads raw bytes. Reads of 4 KiB or more come from the socket without a copy. It returns io.EOF
+// Read reads raw bytes. A read of 4 KiB or more that has to wait is filled from the socket without a copy. It returns io.EOF
 // before a message, which Receive then returns, and at the end of the stream, unless the handler failed.
 func (s *Stream) Read(buffer []byte) (int, error) {
 	s.readMutex.Lock()
@@ -217,7 +213,7 @@ func (s *Stream) readFrame() error {
 	return result.toError(s.ctx, s.nodeName)
 }
 
-// checkTransport closes the connection if err is not nil, and returns err as a transport error.
+// checkTransport closes the transport if err is not nil, and returns err as a transport error.
 func (s *Stream) checkTransport(err error) error {
 	if err == nil {
 		return nil
@@ -235,9 +231,6 @@ func (s *Stream) Close() error {
 	if s.client == nil || s.isClosed.Swap(true) {
 		return nil
 	}
-	if s.boundedSlots != nil {
-		defer func() { <-s.boundedSlots }() // After the release of the connection, which the next stream then finds.
-	}
 	c := s.connection
 	// The mutexes stay locked while the connection changes owner. Later calls return on isClosed.
 	if !s.stopWatch() || s.isBroken.Load() || !s.readMutex.TryLock() {
@@ -252,26 +245,19 @@ func (s *Stream) Close() error {
 	defer s.writeMutex.Unlock()
 	c.discardOutput()
 	c.idleTimeout = 0
-	switch {
-	case s.readError != nil:
+	if s.readError != nil || s.frameKind == 0 && c.skipBufferedEnd() {
 		s.client.releaseConnection(s.nodeName, c)
-	case s.frameKind != 0:
-		_ = c.transport.Close()
-	case c.reader.Buffered() == frameHeaderBytes:
-		s.releaseAfterEnd(func() bool { return true })
-	default:
-		timer := time.AfterFunc(closeTimeout, func() { _ = c.transport.Close() })
-		go s.releaseAfterEnd(timer.Stop)
+	} else {
+		c.closeAndRecycle()
 	}
 	return nil
 }
 
-// releaseAfterEnd pools the connection if the next frame is a successful end and stopTimer returns true.
-func (s *Stream) releaseAfterEnd(stopTimer func() bool) {
-	c := s.connection
-	if kind, err := c.readHeader(); stopTimer() && err == nil && kind == frameEnd && c.unreadBytes == 0 {
-		s.client.releaseConnection(s.nodeName, c)
-		return
+// skipBufferedEnd reports whether the buffered input is exactly a successful end frame. It never blocks.
+func (c *connection) skipBufferedEnd() bool {
+	if c.unreadBytes != 0 || c.reader.Buffered() != frameHeaderBytes {
+		return false
 	}
-	_ = c.transport.Close()
+	kind, err := c.readHeader()
+	return err == nil && kind == frameEnd && c.unreadBytes == 0
 }

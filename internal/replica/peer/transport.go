@@ -1,11 +1,11 @@
 package peer
 
 import (
-	"bytes"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
-	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,8 +16,20 @@ type transport interface {
 	io.ReadCloser
 	// writePair writes head and then tail, and retains neither.
 	writePair(head, tail []byte) error
+}
+
+// sessionTransport is a whole connection, as opposed to a stream within a session.
+type sessionTransport interface {
+	transport
 	// isClosed reports, without blocking or consuming input, whether either end has closed.
 	isClosed() bool
+	// startWrite is writePair without blocking. If finish is not nil, it writes the rest, and must run before the next write.
+	startWrite(head, tail []byte) (finish func() error, err error)
+	// setReadInterrupted makes the reads that would block, including a current one, fail with os.ErrDeadlineExceeded. No input is lost.
+	setReadInterrupted(isInterrupted bool)
+	// limitRetransmission makes the connection fail when its output is not acknowledged for as long as keepalive probes would take.
+	// TCP sends none while it retransmits, so the frames of one call would otherwise hide a dead machine from the others.
+	limitRetransmission()
 }
 
 // getKeepAliveConfig detects a machine that lost power, also on idle connections: within 11 s up to 40 shards. A node can have
@@ -29,15 +41,18 @@ func getKeepAliveConfig(shardCount int) net.KeepAliveConfig {
 
 // socketTransport is a TCP connection, with or without TLS.
 type socketTransport struct {
-	socket  *net.TCPConn
-	stream  net.Conn        // socket, or the TLS connection over batcher.
-	batcher *batchingSocket // nil without TLS.
+	socket    *net.TCPConn
+	rawSocket syscall.RawConn
+	stream    net.Conn        // socket, or the TLS connection over batcher.
+	batcher   *batchingSocket // nil without TLS.
+	keepAlive net.KeepAliveConfig
 }
 
 // newSocketTransport wraps socket. startTLS is tls.Client or tls.Server, and tlsConfig can be nil.
 func newSocketTransport(socket net.Conn, shardCount int, tlsConfig *tls.Config, startTLS func(net.Conn, *tls.Config) *tls.Conn) *socketTransport {
-	created := &socketTransport{socket: socket.(*net.TCPConn), stream: socket}
-	_ = created.socket.SetKeepAliveConfig(getKeepAliveConfig(shardCount))
+	created := &socketTransport{socket: socket.(*net.TCPConn), stream: socket, keepAlive: getKeepAliveConfig(shardCount)}
+	created.rawSocket, _ = created.socket.SyscallConn() // It fails only for a nil socket.
+	_ = created.socket.SetKeepAliveConfig(created.keepAlive)
 	if tlsConfig != nil {
 		created.batcher = &batchingSocket{Conn: socket}
 		created.stream = startTLS(created.batcher, tlsConfig)
@@ -52,123 +67,96 @@ func (t *socketTransport) Close() error { return t.socket.Close() }
 
 func (t *socketTransport) writePair(head, tail []byte) error {
 	// The handshake, which must not be batched, happens in the first write, and that is small.
-	if len(tail) == 0 && len(head) < writeBufferBytes {
+	if t.batcher == nil || len(tail) == 0 && len(head) < writeBufferBytes {
+		return t.writeToStream(head, tail)
+	}
+	for len(head)+len(tail) > 0 {
+		tailBytes := min(len(tail), batchBytes)
+		finish, err := t.startWrite(head, tail[:tailBytes])
+		if finish != nil {
+			err = finish()
+		}
+		if err != nil {
+			return err
+		}
+		head, tail = nil, tail[tailBytes:]
+	}
+	return nil
+}
+
+func (t *socketTransport) writeToStream(head, tail []byte) error {
+	if len(tail) == 0 {
 		_, err := t.stream.Write(head)
 		return err
 	}
-	write := func() error {
-		buffers := net.Buffers{head, tail}
-		_, err := buffers.WriteTo(t.stream)
+	buffers := net.Buffers{head, tail}
+	_, err := buffers.WriteTo(t.stream)
+	return err
+}
+
+func (t *socketTransport) startWrite(head, tail []byte) (finish func() error, err error) {
+	buffer := batchPool.Get().(*batch)
+	var rest []byte
+	var count int
+	if t.batcher == nil {
+		count, err = t.writeAvailable(head, tail)
+		rest = append(append(buffer[:0], head[min(count, len(head)):]...), tail[max(count-len(head), 0):]...)
+	} else if rest, err = t.batcher.collectRecords(buffer, func() error { return t.writeToStream(head, tail) }); err == nil {
+		count, err = t.writeAvailable(rest, nil)
+		rest = rest[count:]
+	}
+	if err != nil || len(rest) == 0 {
+		batchPool.Put(buffer)
+		return nil, err
+	}
+	unwritten := rest
+	return func() error {
+		defer batchPool.Put(buffer)
+		_, err := t.socket.Write(unwritten)
 		return err
+	}, nil
+}
+
+// writeAvailable writes as much of head and tail as the socket takes at once.
+func (t *socketTransport) writeAvailable(head, tail []byte) (int, error) {
+	var result struct {
+		count int
+		err   error
 	}
-	if t.batcher != nil {
-		return t.batcher.batchWrites(write)
+	err := t.rawSocket.Write(func(descriptor uintptr) bool {
+		if len(tail) == 0 {
+			result.count, result.err = unix.Write(int(descriptor), head)
+		} else {
+			result.count, result.err = unix.Writev(int(descriptor), [][]byte{head, tail})
+		}
+		return true
+	})
+	if err == nil && !errors.Is(result.err, unix.EAGAIN) && !errors.Is(result.err, unix.EINTR) {
+		err = result.err
 	}
-	return write()
+	return max(result.count, 0), err
+}
+
+// setReadInterrupted relies on crypto/tls, which can continue a read after a timeout.
+func (t *socketTransport) setReadInterrupted(isInterrupted bool) {
+	var deadline time.Time
+	if isInterrupted {
+		deadline = time.Unix(1, 0)
+	}
+	_ = t.socket.SetReadDeadline(deadline) // It fails only for a closed socket.
+}
+
+func (t *socketTransport) limitRetransmission() {
+	_ = t.rawSocket.Control(func(descriptor uintptr) {
+		setUserTimeout(descriptor, t.keepAlive.Idle+time.Duration(t.keepAlive.Count)*t.keepAlive.Interval)
+	})
 }
 
 func (t *socketTransport) isClosed() bool {
-	rawSocket, err := t.socket.SyscallConn()
-	if err != nil {
-		return true
-	}
 	hasEvent := false
-	err = rawSocket.Control(func(descriptor uintptr) {
+	err := t.rawSocket.Control(func(descriptor uintptr) {
 		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: pollHangUp}}, 0)
 		hasEvent = readyCount > 0
 	})
 	return err != nil || hasEvent
-}
-
-// pipeCapacityBytes is how much a pipe buffers before its writer blocks, like a socket buffer.
-const pipeCapacityBytes = 256 << 10
-
-// pipe is one direction of an in-memory transport. Unlike io.Pipe it buffers small writes, so that a
-// handler can report an error while its caller is still writing.
-type pipe struct {
-	mutex    sync.Mutex
-	changed  sync.Cond
-	buffered bytes.Buffer
-	borrowed []byte // The unread rest of a large write. It follows buffered.
-	isClosed bool
-}
-
-func newPipe() *pipe {
-	created := new(pipe)
-	created.changed.L = &created.mutex
-	return created
-}
-
-func (p *pipe) readBytes(buffer []byte) (int, error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for p.buffered.Len() == 0 && len(p.borrowed) == 0 {
-		if p.isClosed {
-			return 0, io.ErrClosedPipe
-		}
-		p.changed.Wait()
-	}
-	if p.buffered.Len() > 0 {
-		return p.buffered.Read(buffer)
-	}
-	count := copy(buffer, p.borrowed)
-	if p.borrowed = p.borrowed[count:]; len(p.borrowed) == 0 {
-		p.changed.Broadcast()
-	}
-	return count, nil
-}
-
-func (p *pipe) writeBytes(data []byte) error {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if len(data) < writeBufferBytes && p.buffered.Len() < pipeCapacityBytes {
-		p.buffered.Write(data)
-	} else {
-		p.borrowed = data
-	}
-	p.changed.Broadcast()
-	for len(p.borrowed) > 0 && !p.isClosed {
-		p.changed.Wait()
-	}
-	p.borrowed = nil
-	if p.isClosed {
-		return io.ErrClosedPipe
-	}
-	return nil
-}
-
-func (p *pipe) markClosed() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.isClosed = true
-	p.changed.Broadcast()
-}
-
-// pipeTransport is one end of a connection from a node to itself.
-type pipeTransport struct{ input, output *pipe }
-
-func newPipeTransports() (clientEnd, serverEnd pipeTransport) {
-	requests, responses := newPipe(), newPipe()
-	return pipeTransport{input: responses, output: requests}, pipeTransport{input: requests, output: responses}
-}
-
-func (t pipeTransport) Read(buffer []byte) (int, error) { return t.input.readBytes(buffer) }
-
-func (t pipeTransport) Close() error {
-	t.input.markClosed()
-	t.output.markClosed()
-	return nil
-}
-
-func (t pipeTransport) writePair(head, tail []byte) error {
-	if err := t.output.writeBytes(head); err != nil || len(tail) == 0 {
-		return err
-	}
-	return t.output.writeBytes(tail)
-}
-
-func (t pipeTransport) isClosed() bool {
-	t.input.mutex.Lock()
-	defer t.input.mutex.Unlock()
-	return t.input.isClosed
 }

@@ -27,7 +27,7 @@ const (
 )
 
 // DiscardsMethod takes the UUID of a table, and answers with the keys of the receiver's discardList, in any number of slices.
-var DiscardsMethod = peer.NewStreamMethod[string]("replica.discarded-keys")
+var DiscardsMethod = peer.NewStreamMethod[string]("replica.discarded-keys").WithClass(peer.TransferClass)
 
 // discardList is the content of Config.DiscardListPath. A merged file can have inserts with different decisions, so a discard is
 // recorded for each share, by two keys. That of getCopyKey gives up the rows in the files that the operator has seen. That of

@@ -20,7 +20,7 @@ import (
 const copyIdleTimeout = 30 * time.Second
 
 // CopyMethod answers with the names that the receiver lacks. A header and the bytes follow for each.
-var CopyMethod = peer.NewStreamMethod[CopyRequest]("replica.salvage-copy")
+var CopyMethod = peer.NewStreamMethod[CopyRequest]("replica.salvage-copy").WithClass(peer.TransferClass)
 
 // CopyRequest offers held files to a peer.
 type CopyRequest struct {

@@ -63,8 +63,8 @@ type transferReport struct {
 }
 
 var (
-	uploadMethod = peer.NewStreamMethod[transferRequest]("backup.upload")
-	loadMethod   = peer.NewStreamMethod[transferRequest]("backup.load")
+	uploadMethod = peer.NewStreamMethod[transferRequest]("backup.upload").WithClass(peer.ControlClass)
+	loadMethod   = peer.NewStreamMethod[transferRequest]("backup.load").WithClass(peer.ControlClass)
 )
 
 // transfer is the replica's side of a call.

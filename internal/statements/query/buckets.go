@@ -16,7 +16,7 @@ import (
 // This file has the holders and the reducers of an exchange.
 
 // bucketMethod returns the blocks of one bucket, each after its blockHeader.
-var bucketMethod = peer.NewStreamMethod[bucketRequest]("query.bucket")
+var bucketMethod = peer.NewStreamMethod[bucketRequest]("query.bucket").WithClass(peer.QueryClass)
 
 type bucketRequest struct {
 	LeaseID string

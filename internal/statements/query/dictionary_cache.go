@@ -30,7 +30,7 @@ const (
 )
 
 // dictionaryMethod returns the blocks of a cached dictionary, each after its blockHeader.
-var dictionaryMethod = peer.NewStreamMethod[plan.DictionaryKey]("query.dictionary")
+var dictionaryMethod = peer.NewStreamMethod[plan.DictionaryKey]("query.dictionary").WithClass(peer.QueryClass)
 
 // dictionaryCache is safe for concurrent use.
 type dictionaryCache struct {

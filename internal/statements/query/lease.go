@@ -17,7 +17,7 @@ import (
 
 // leaseMethod registers a lease for the duration of the stream. The replica acknowledges it with an empty message, and
 // the caller renews it with empty messages.
-var leaseMethod = peer.NewStreamMethod[leaseRequest]("query.lease")
+var leaseMethod = peer.NewStreamMethod[leaseRequest]("query.lease").WithClass(peer.QueryClass)
 
 type leaseRequest struct{ ID string }
 

@@ -2,7 +2,14 @@
 
 package peer
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // pollHangUp is the poll event for a socket that the other end has closed.
 const pollHangUp = unix.POLLHUP
+
+// setUserTimeout does nothing outside Linux.
+func setUserTimeout(uintptr, time.Duration) {}

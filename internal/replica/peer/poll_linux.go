@@ -1,6 +1,0 @@
-package peer
-
-import "golang.org/x/sys/unix"
-
-// pollHangUp is the poll event for a socket that the other end has closed.
-const pollHangUp = unix.POLLRDHUP

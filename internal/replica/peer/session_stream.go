@@ -1,0 +1,303 @@
+package peer
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+)
+
+const (
+	// maxStreamFrameBytes is the most that one stream adds to a write. The frames of other streams pass between its frames.
+	maxStreamFrameBytes = batchBytes
+	// minWindowBytes holds a forwarded insert.
+	minWindowBytes = 288 << 10
+	// maxWindowBytes bounds the unread input of one stream. A window is renewed when half of it has been read, so up to 4 MiB need no frameWindow.
+	maxWindowBytes = 8 << 20
+	// progressInterval is how long a large Read waits for the rest of a write that arrives slowly.
+	progressInterval = 20 * time.Millisecond
+)
+
+var errStreamReset = errors.New("the other node has ended the stream")
+
+// sessionStream is the transport of one call of a StreamMethod within a session. Closing it costs one frame.
+//
+// The receiving goroutine of the session never waits for a stream: it fills the buffer of a waiting Read, or else a queue.
+// Each side sends only up to the offset that the other has allowed, which bounds that queue.
+type sessionStream struct {
+	multiplexer *multiplexer
+	id          uint64
+	isServer    bool
+	// onInput, if not nil, is called once, after the first input. Only the receiving goroutine uses it.
+	onInput func()
+	// onFirstWrite, if not nil, is called with the size of the first write. Only the writing goroutine uses it, and isLastWrite.
+	onFirstWrite func(sizeBytes int)
+	isLastWrite  bool // The next write is the last of the handler.
+	// onClose is called once, without a lock. needsCancelFrame says that the other side still has the stream.
+	onClose func(needsCancelFrame bool)
+
+	ended                     chan struct{} // It is closed when isClosed or remoteError is first set.
+	readWakeup, creditsWakeup chan struct{}
+
+	mutex       sync.Mutex
+	isClosed    bool
+	isAnnounced bool  // The other side has been sent the stream, or has opened it.
+	remoteError error // Why no more input will arrive. It is errHandlerReturned after the last frame.
+
+	sentBytes, sendLimit int64
+
+	// receivedBytes counts whole frames, from their header on. consumedBytes <= receivedBytes <= receiveLimit.
+	consumedBytes, receivedBytes, receiveLimit, windowBytes int64
+	queue                                                   byteQueue
+	// target is the buffer of the waiting Read, or nil. Its first targetBytes are filled, and precede queue.
+	target      []byte
+	targetBytes int
+	targetTime  time.Time // When that Read began to wait.
+	// isFillingTarget says that the receiving goroutine reads into target without mutex, so Read must not return.
+	isFillingTarget bool
+}
+
+var errHandlerReturned = errors.New("read after the end of the stream")
+
+func newSessionStream(m *multiplexer, callID uint64, windowBytes int64) *sessionStream {
+	return &sessionStream{
+		multiplexer: m, id: callID, sendLimit: windowBytes, receiveLimit: windowBytes, windowBytes: windowBytes,
+		ended: make(chan struct{}), readWakeup: make(chan struct{}, 1), creditsWakeup: make(chan struct{}, 1),
+	}
+}
+
+// Read returns the input that has arrived before it reports the end of the other side.
+func (s *sessionStream) Read(buffer []byte) (int, error) {
+	s.mutex.Lock()
+	count := s.queue.readBytes(buffer)
+	if count == 0 && !s.hasEndedLocked() {
+		s.target, s.targetBytes, s.targetTime = buffer, 0, time.Now()
+		for s.target != nil {
+			s.mutex.Unlock()
+			<-s.readWakeup
+			s.mutex.Lock()
+		}
+		count = s.targetBytes
+	}
+	if s.isClosed {
+		s.mutex.Unlock()
+		return 0, errStreamClosed
+	}
+	if count == 0 {
+		defer s.mutex.Unlock()
+		return 0, s.remoteError
+	}
+	s.consumedBytes += int64(count)
+	var grant []byte
+	if s.receiveLimit-s.consumedBytes < s.windowBytes/2 && s.remoteError == nil {
+		grant = s.renewWindowLocked()
+	}
+	s.mutex.Unlock()
+	if grant != nil {
+		s.multiplexer.sendFrame(frameWindow, s.id, grant)
+	}
+	return count, nil
+}
+
+// renewWindowLocked returns the payload of a frameWindow. A reader that has started gets the largest window. Only that of
+// a query can stall for long after its start, so its window grows with the bytes that it has read.
+func (s *sessionStream) renewWindowLocked() []byte {
+	if s.multiplexer.connection.class == QueryClass {
+		s.windowBytes = min(max(s.windowBytes, s.consumedBytes/2), maxWindowBytes)
+	} else {
+		s.windowBytes = maxWindowBytes
+	}
+	s.receiveLimit = s.consumedBytes + s.windowBytes
+	return binary.LittleEndian.AppendUint64(nil, uint64(s.receiveLimit))
+}
+
+func (s *sessionStream) hasEndedLocked() bool { return s.isClosed || s.remoteError != nil }
+
+// releaseTargetLocked lets a waiting Read return.
+func (s *sessionStream) releaseTargetLocked() {
+	if s.target != nil {
+		s.target = nil
+		wait.Wake(s.readWakeup)
+	}
+}
+
+// receiveBytes reads the payload of the current frame. An error ends the connection.
+func (s *sessionStream) receiveBytes(kind frameKind) error {
+	c := s.multiplexer.connection
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.receivedBytes += int64(c.unreadBytes); s.receivedBytes > s.receiveLimit {
+		return fmt.Errorf("stream %d has received %d bytes, above its limit of %d", s.id, s.receivedBytes, s.receiveLimit)
+	}
+	for c.unreadBytes > 0 && !s.hasEndedLocked() {
+		if err := s.receivePieceLocked(); err != nil {
+			return err
+		}
+		if s.onInput != nil {
+			s.onInput()
+			s.onInput = nil
+		}
+	}
+	switch {
+	case kind == frameLastBytes:
+		s.endRemotelyLocked(errHandlerReturned)
+	case kind == frameBytes && s.targetBytes > 0:
+		s.releaseTargetLocked()
+	}
+	return nil
+}
+
+// receivePieceLocked makes one read from the connection, during which it releases mutex.
+func (s *sessionStream) receivePieceLocked() error {
+	c := s.multiplexer.connection
+	var space []byte
+	if s.isFillingTarget = s.target != nil; s.isFillingTarget {
+		space = s.target[s.targetBytes:]
+	} else {
+		space = s.queue.reserveSpace()
+	}
+	s.mutex.Unlock()
+	count, err := c.reader.Read(space[:min(len(space), c.unreadBytes)])
+	s.mutex.Lock()
+	c.unreadBytes -= count
+	if s.isFillingTarget {
+		s.isFillingTarget = false
+		if s.targetBytes += count; s.isClosed {
+			if s.multiplexer.transport.setReadInterrupted(false); errors.Is(err, os.ErrDeadlineExceeded) {
+				err = nil
+			}
+		}
+	} else if s.queue.commitSpace(count); s.isClosed {
+		s.queue.discardBytes()
+	} else if s.target != nil {
+		s.targetBytes += s.queue.readBytes(s.target[s.targetBytes:])
+	}
+	if s.isClosed || s.isTargetDueLocked() {
+		s.releaseTargetLocked()
+	}
+	return err
+}
+
+// isTargetDueLocked reports whether a waiting Read returns in the middle of a write. A large one does not return for
+// each packet, which would cost a goroutine switch.
+func (s *sessionStream) isTargetDueLocked() bool {
+	return s.target != nil && s.targetBytes > 0 &&
+		(s.targetBytes == len(s.target) || len(s.target) <= readBufferBytes || time.Since(s.targetTime) > progressInterval)
+}
+
+// endRemotely records that the other side has ended the stream, or that the connection has failed. Only the receiving goroutine calls it.
+func (s *sessionStream) endRemotely(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.endRemotelyLocked(err)
+}
+
+func (s *sessionStream) endRemotelyLocked(err error) {
+	if !s.hasEndedLocked() {
+		s.remoteError = err
+		close(s.ended)
+		s.releaseTargetLocked()
+	}
+}
+
+func (s *sessionStream) raiseSendLimit(limit int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sendLimit = max(s.sendLimit, limit)
+	wait.Wake(s.creditsWakeup)
+}
+
+// writePair discards its input once the handler has returned, so that the caller goes on to read the handler's result.
+func (s *sessionStream) writePair(head, tail []byte) error {
+	if s.onFirstWrite != nil {
+		s.onFirstWrite(len(head) + len(tail))
+		s.onFirstWrite = nil
+	}
+	if len(tail) == 0 && len(head) >= writeBufferBytes {
+		head, tail = nil, head
+	}
+	for len(head)+len(tail) > 0 {
+		creditBytes, err := s.waitForCredit()
+		if errors.Is(err, errHandlerReturned) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		headBytes := min(len(head), creditBytes)
+		tailBytes := min(len(tail), creditBytes-headBytes, maxStreamFrameBytes)
+		kind, isComplete := frameBytes, headBytes+tailBytes == len(head)+len(tail)
+		if isComplete && s.isLastWrite {
+			kind = frameLastBytes
+		} else if !isComplete && headBytes+tailBytes < creditBytes {
+			kind = framePartialBytes
+		}
+		if s.multiplexer.writeFrame(s.ended, kind, s.id, head[:headBytes], tail[:tailBytes]) {
+			s.recordSent(kind, headBytes+tailBytes)
+			head, tail = head[headBytes:], tail[tailBytes:]
+		}
+	}
+	return nil
+}
+
+// waitForCredit returns how many bytes the other side allows. It queues the frames that must precede them.
+func (s *sessionStream) waitForCredit() (creditBytes int, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.sentBytes == s.sendLimit && !s.hasEndedLocked() {
+		s.mutex.Unlock()
+		select {
+		case <-s.creditsWakeup:
+		case <-s.ended:
+		}
+		s.mutex.Lock()
+	}
+	switch {
+	case s.isClosed:
+		return 0, errStreamClosed
+	case s.remoteError != nil:
+		return 0, s.remoteError
+	case !s.isAnnounced:
+		// Close takes mutex first, so its cancellation follows this frame.
+		s.isAnnounced = true
+		s.multiplexer.queueFrame(frameOpen, s.id, binary.LittleEndian.AppendUint64(nil, uint64(s.windowBytes)))
+	case s.isServer && !s.isLastWrite && s.windowBytes < maxWindowBytes && s.multiplexer.connection.class == InsertClass:
+		// The handler of a relay answers before it reads the body, which then needs no further round trip.
+		s.multiplexer.queueFrame(frameWindow, s.id, s.renewWindowLocked())
+	}
+	return int(min(s.sendLimit-s.sentBytes, maxWindowBytes)), nil
+}
+
+func (s *sessionStream) recordSent(kind frameKind, sizeBytes int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sentBytes += int64(sizeBytes)
+	if kind == frameLastBytes {
+		s.isAnnounced = false
+	}
+}
+
+// Close discards the unread input, and ends the stream on the other side unless that is done with it.
+func (s *sessionStream) Close() error {
+	s.mutex.Lock()
+	if s.isClosed {
+		s.mutex.Unlock()
+		return nil
+	}
+	if s.isClosed = true; s.remoteError == nil {
+		close(s.ended)
+	}
+	needsCancelFrame := s.isAnnounced && s.remoteError == nil
+	if s.queue.discardBytes(); s.isFillingTarget {
+		s.multiplexer.transport.setReadInterrupted(true)
+	} else {
+		s.releaseTargetLocked()
+	}
+	s.mutex.Unlock()
+	s.multiplexer.removeStream(s.id)
+	s.onClose(needsCancelFrame)
+	return nil
+}
