@@ -81,7 +81,7 @@ func (g *group) appendMissingParts(results []CheckResult, partitionID string) []
 
 // verifyFiles verifies the served files one at a time, so that it keeps no merge source from being removed.
 func (g *group) verifyFiles(ctx context.Context, partitionID string, throttle func(int) error, report func(inventory.File, error)) error {
-	class := scheduler.LongQuery
+	class := scheduler.WriteQuery
 	if throttle != nil {
 		class = scheduler.Background
 	}

@@ -11,20 +11,21 @@ type Class int
 // The classes.
 const (
 	Live       Class = iota // Inserts that are not part of a backfill.
-	ShortQuery              // A scan until it has used shortQueryTime. It then becomes a LongQuery.
+	ShortQuery              // A query until it has used shortQueryTime. It then becomes a LongQuery.
 	LongQuery
+	WriteQuery // The queries and scans of DDL, archives and INSERT ... SELECT.
 	Merge      // Merges of fresh parts, and all in a partition of many parts.
 	Bulk       // Backfills.
 	Background // Large merges, the scrub, and inserts with the setting priority.
 	classCount
 )
 
-var classNames = [classCount]string{"live", "short_query", "long_query", "merge", "bulk", "background"}
+var classNames = [classCount]string{"live", "short_query", "long_query", "write_query", "merge", "bulk", "background"}
 
 func (c Class) String() string { return classNames[c] }
 
 // weights are the ratios in which the classes that have work divide the cores.
-var weights = [classCount]time.Duration{Live: 64, ShortQuery: 16, LongQuery: 32, Merge: 4, Bulk: 4, Background: 1}
+var weights = [classCount]time.Duration{Live: 64, ShortQuery: 16, LongQuery: 32, WriteQuery: 32, Merge: 4, Bulk: 4, Background: 1}
 
 const (
 	shortQueryTime = 10 * time.Millisecond
@@ -51,8 +52,8 @@ func (s *Scheduler) getWeight(class Class) time.Duration {
 	if class == Merge && len(s.partCounts) > 0 {
 		return min(weights[Merge]*time.Duration(1+s.partCounts[len(s.partCounts)-1]/partsPerWeightStep), weights[Live])
 	}
-	if s.isOverloaded && (class == ShortQuery || class == LongQuery) {
-		return overloadWeight
+	if class == LongQuery && len(s.queries.waiting) > 0 { // The budget does not cover a long query, so its weight leaves it the same share.
+		return max(time.Duration(float64(weights[Bulk]+s.getWeight(Merge))*backfillQueryShare/(1-backfillQueryShare)), 1)
 	}
 	return weights[class]
 }

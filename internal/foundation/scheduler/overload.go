@@ -1,56 +1,72 @@
 package scheduler
 
-import (
-	"time"
+import "time"
 
-	"lodestone.example/lodestone.git/internal/foundation/errcode"
-)
-
-// Short queries that arrive faster than they end would queue without bound, and each costs more the longer it has waited: its
-// range ends further in the past, and its coordinator repeats it on other replicas. So new ones are refused while the queue is
-// both long and old. A burst is not, because it arrives before its first scan has waited. journal/dashboards.md has the measurements.
+// Each query has a random priority with the exponential distribution, and is refused if that is below the threshold of a node that it needs.
+// The threshold rises linearly with the length of the queue, so the share of admitted queries falls exponentially. The queue itself
+// integrates the difference between arrivals and starts: the loop settles within responseTime at any degree of overload, and
+// has no state that could outlast the queue. journal/query-overload.md has the measurements.
 
 const (
-	// overloadScanCount is the least number of waiting scans in an overload.
-	overloadScanCount = 64
-	// A node refuses statements after a shorter delay than fragments, because the refusal of a fragment wastes the work of the other shards.
-	statementQueueDelay = 50 * time.Millisecond
-	fragmentQueueDelay  = 250 * time.Millisecond
-	// overloadWeight replaces the weights of queries in an overload. It equals those of backfills and their merges together.
-	overloadWeight = 8
+	// A queue is tolerated if it starts its last query within toleratedDelay, or has up to toleratedCount queries and does so within
+	// toleratedCountDelay, or has up to minToleratedCount. Clients that wait for each result are so slowed, but not refused.
+	toleratedDelay, toleratedCountDelay = 250 * time.Millisecond, 2 * time.Second
+	toleratedCount, minToleratedCount   = 64, 8
+	// A further burstCount queries are tolerated for burstPeriod, if the queue has been tolerable for burstInterval before.
+	burstCount, burstPeriod, burstInterval = 256, time.Second, 2 * time.Second
+	// The threshold rises by 1 for each responseTime of further delay, and for no fewer than minResponseCount queries.
+	responseTime, minResponseCount = 400 * time.Millisecond, 4
+	// maxThreshold admits one query in 3,000.
+	maxThreshold = 8
 )
 
-var errOverloaded = errcode.New(errcode.TooManySimultaneousQueries, "query refused: %d or more earlier queries wait for a core of the node", overloadScanCount)
-
-// AdmitStatement fails with TooManySimultaneousQueries if the node should not coordinate another query.
-func (s *Scheduler) AdmitStatement() error { return s.admitQuery(statementQueueDelay) }
-
-// AdmitFragment is AdmitStatement for this node's share of a query that has started.
-func (s *Scheduler) AdmitFragment() error { return s.admitQuery(fragmentQueueDelay) }
-
-func (s *Scheduler) admitQuery(maximumDelay time.Duration) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delay := s.measureOverload()
-	if s.isOverloaded = delay > statementQueueDelay; delay > maximumDelay {
-		return errOverloaded
-	}
-	return nil
+// overloadDetector is guarded by Scheduler.mutex.
+type overloadDetector struct {
+	// startInterval is the moving average of the time between two starts while queries wait. intervalStartTime begins the present one.
+	startInterval     time.Duration
+	intervalStartTime time.Time
+	hasQueue          bool // A query has waited throughout the present interval.
+	// The queue has been intolerable at these times, and not for burstInterval before the first.
+	firstExcessTime, lastExcessTime time.Time
+	threshold                       float64
+	isSevere                        bool // Even a burst would not explain the queue.
 }
 
-// measureOverload returns how long the first short query has waited, or 0 if fewer than overloadScanCount scans wait.
-func (s *Scheduler) measureOverload() time.Duration {
-	short, long := s.classes[ShortQuery].waiters, s.classes[LongQuery].waiters
-	if len(short) == 0 || len(short)+len(long) < overloadScanCount {
-		return 0
+func (d *overloadDetector) recordFirstWaiter(now time.Time) {
+	d.intervalStartTime, d.hasQueue = now, false
+}
+
+func (d *overloadDetector) recordStart(now time.Time, hasQueue bool) {
+	if interval := now.Sub(d.intervalStartTime); d.hasQueue || interval > 0 {
+		d.startInterval += (interval - d.startInterval) / averageLength
 	}
-	tasks := make(map[*Task]struct{}, overloadScanCount)
-	for _, waiters := range [][]*Worker{short, long} {
-		for _, w := range waiters {
-			if tasks[w.task] = struct{}{}; len(tasks) == overloadScanCount {
-				return time.Since(short[0].deadline)
-			}
-		}
+	d.intervalStartTime, d.hasQueue = now, hasQueue
+}
+
+func (d *overloadDetector) update(now time.Time, waitingCount int) {
+	if d.threshold, d.isSevere = 0, false; waitingCount <= minToleratedCount {
+		return
 	}
-	return 0
+	interval := max(d.startInterval, now.Sub(d.intervalStartTime)/averageLength, 10*time.Microsecond)
+	countStarts := func(period time.Duration) float64 { return float64(period) / float64(interval) }
+	excessCount := float64(waitingCount) - max(countStarts(toleratedDelay), min(toleratedCount, countStarts(toleratedCountDelay)), minToleratedCount)
+	if excessCount <= 0 {
+		return
+	}
+	if now.Sub(d.lastExcessTime) > burstInterval {
+		d.firstExcessTime = now
+	}
+	responseCount := max(countStarts(responseTime), minResponseCount)
+	d.lastExcessTime, d.isSevere = now, excessCount > 2*burstCount+maxThreshold*responseCount
+	if excessCount > burstCount || now.Sub(d.firstExcessTime) > burstPeriod {
+		d.threshold = min(excessCount/responseCount, maxThreshold)
+	}
+}
+
+// GetThreshold returns the least priority that a new query needs on this node. It is 0 without overload. isSevere says that
+// coordinators do not apply it, so that this node has to.
+func (s *Scheduler) GetThreshold() (threshold float64, isSevere bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.overload.threshold, s.overload.isSevere
 }

@@ -2,65 +2,191 @@ package scheduler
 
 import (
 	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
-func TestBurstOfQueriesIsAdmitted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		slots := New(2)
-		var queries sync.WaitGroup
-		defer queries.Wait()
-		for range 4 * overloadScanCount {
-			require.NoError(t, slots.AdmitStatement())
-			queries.Go(func() { runShortScan(t, slots) })
-			synctest.Wait()
-		}
-	})
+// simulation is one replica of each shard, and coordinators that learn the highest threshold with a delay. Queries cost twice as much on
+// the first node, and their overhead equals their slot time.
+type simulation struct {
+	t          *testing.T
+	nodes      []*Scheduler
+	slotTime   time.Duration
+	random     *rand.Rand
+	threshold  atomic.Uint64
+	queryCount atomic.Int64
+	queries    sync.WaitGroup
+
+	mutex        sync.Mutex
+	latencies    []time.Duration
+	refusedCount int
 }
 
-func runShortScan(t *testing.T, slots *Scheduler) {
-	worker := slots.NewScan().NewWorker()
-	defer worker.Release()
-	if err := worker.Acquire(t.Context()); err != nil {
-		t.Error(err)
-	}
-	time.Sleep(2 * time.Millisecond)
-}
+const simulatedSlotCount = 2
 
-// Scans of 2 ms arrive at twice the rate that all slots can serve, beside a backfill and its merges.
-func TestOverloadOfShortQueriesLeavesHalfOfSlots(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const slotCount, duration = 2, 3 * time.Second
-		slots := New(slotCount)
-		ctx, cancel := context.WithTimeout(t.Context(), duration)
-		defer cancel()
-		var workers sync.WaitGroup
-		for _, class := range []Class{Bulk, Bulk, Merge, Merge} {
-			workers.Go(func() {
-				for worker := slots.NewTask(class, time.Now()).NewWorker(); worker.Acquire(ctx) == nil; {
-					time.Sleep(time.Millisecond)
+func startSimulation(t *testing.T, shardCount int, slotTime time.Duration, hasBackfill bool) *simulation {
+	m := &simulation{t: t, slotTime: slotTime, random: rand.New(rand.NewPCG(1, 2))}
+	var loops sync.WaitGroup
+	t.Cleanup(loops.Wait)
+	for range shardCount {
+		s := New(simulatedSlotCount)
+		if m.nodes = append(m.nodes, s); hasBackfill {
+			loops.Go(func() { // It mostly waits for the network, so the weights do not protect it.
+				for ; t.Context().Err() == nil; time.Sleep(60 * time.Millisecond) {
+					worker := s.NewTask(Bulk, time.Now()).NewWorker()
+					if worker.Acquire(t.Context()) == nil {
+						time.Sleep(40 * time.Millisecond)
+					}
+					worker.Release()
 				}
 			})
 		}
-		for ; ctx.Err() == nil; time.Sleep(time.Millisecond / 2) {
-			if startTime := time.Now(); slots.AdmitStatement() == nil {
-				workers.Go(func() {
-					if runShortScan(t, slots); time.Since(startTime) > time.Second {
-						t.Errorf("an admitted query took %v", time.Since(startTime))
+	}
+	loops.Go(func() {
+		for ; t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+			highest := 0.0
+			for _, s := range m.nodes {
+				threshold, _ := s.GetThreshold()
+				highest = max(highest, threshold)
+			}
+			time.Sleep(50 * time.Millisecond)
+			m.threshold.Store(math.Float64bits(highest))
+		}
+	})
+	time.Sleep(2 * backfillPeriod)
+	return m
+}
+
+func (m *simulation) runQuery(priority float64) {
+	ownThreshold, _ := m.nodes[m.queryCount.Add(1)%int64(len(m.nodes))].GetThreshold()
+	arrivalTime, isAdmitted := time.Now(), priority >= max(ownThreshold, math.Float64frombits(m.threshold.Load()))
+	var fragments sync.WaitGroup
+	for index := 0; index < len(m.nodes) && isAdmitted; index++ {
+		cost := m.slotTime
+		if index > 0 {
+			cost /= 2
+		}
+		fragments.Go(func() {
+			if err := runQuery(context.Background(), m.nodes[index], arrivalTime, cost, cost); err != nil {
+				m.t.Errorf("an admitted query failed with %v", err)
+			}
+		})
+	}
+	fragments.Wait()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if isAdmitted {
+		m.latencies = append(m.latencies, time.Since(arrivalTime))
+	} else {
+		m.refusedCount++
+	}
+}
+
+// sendQueries returns the sorted latencies of the queries that have ended meanwhile, and the count of refusals.
+func (m *simulation) sendQueries(rate float64, duration time.Duration) (latencies []time.Duration, refusedCount int) {
+	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(time.Duration(m.random.ExpFloat64() / rate * float64(time.Second))) {
+		priority := m.random.ExpFloat64()
+		m.queries.Go(func() { m.runQuery(priority) })
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	latencies, refusedCount, m.latencies, m.refusedCount = m.latencies, m.refusedCount, nil, 0
+	slices.Sort(latencies)
+	return latencies, refusedCount
+}
+
+func TestFloodIsAnsweredAtCapacityAndEnds(t *testing.T) {
+	for _, c := range []struct {
+		shardCount               int
+		slotTime                 time.Duration
+		hasBackfill              bool
+		capacity, factor         float64 // Queries a second, and the flood as a multiple of that.
+		maxLatency, recoveryTime time.Duration
+	}{
+		{8, 2 * time.Millisecond, true, 100, 10, 3 * time.Second, 2 * time.Second},
+		{2, 2 * time.Millisecond, true, 100, 2, 2 * time.Second, 2 * time.Second},
+		{2, 2 * time.Millisecond, true, 100, 50, 4 * time.Second, 3 * time.Second},
+		{40, 25 * time.Millisecond, true, 8, 10, 6 * time.Second, 4 * time.Second},
+		{2, 4 * time.Millisecond, false, 500, 10, 3 * time.Second, 2 * time.Second},
+		{2, 100 * time.Millisecond, false, 20, 10, 6 * time.Second, 3 * time.Second},
+		{1, time.Second, false, 2, 10, 30 * time.Second, 20 * time.Second},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				m := startSimulation(t, c.shardCount, c.slotTime, c.hasBackfill)
+				defer m.queries.Wait()
+				duration := max(time.Duration(300/c.capacity*float64(time.Second)), 6*time.Second)
+				m.sendQueries(c.factor*c.capacity, 2*duration)
+				latencies, _ := m.sendQueries(c.factor*c.capacity, duration)
+				ratio := float64(len(latencies)) / duration.Seconds() / c.capacity
+				t.Logf("answered %.2f of the capacity; latency %v to %v", ratio, latencies[0], latencies[len(latencies)-1])
+				if ratio < 0.93 || ratio > 1.07 || latencies[len(latencies)-1] > c.maxLatency {
+					t.Errorf("expected the capacity, within %v", c.maxLatency)
+				}
+				m.sendQueries(c.capacity/4, c.recoveryTime)
+				if _, refusedCount := m.sendQueries(c.capacity/4, duration); refusedCount > 0 {
+					t.Errorf("%d queries were refused more than %v after the flood", refusedCount, c.recoveryTime)
+				}
+			})
+		})
+	}
+}
+
+func TestOrdinaryLoadIsNotRefused(t *testing.T) {
+	for _, hasBackfill := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			m := startSimulation(t, 2, 10*time.Millisecond, hasBackfill)
+			startLongQueries(t, m.nodes[0], 4, 0)
+			for range 3 { // A dashboard of 200 panels.
+				if _, refusedCount := m.sendQueries(200, time.Second); refusedCount > 0 {
+					t.Errorf("%d panels were refused with hasBackfill = %t", refusedCount, hasBackfill)
+				}
+				time.Sleep(15 * time.Second)
+			}
+			for range 32 { // Clients that wait for each result.
+				m.queries.Go(func() {
+					for range 20 {
+						m.runQuery(0)
 					}
 				})
 			}
+			if m.queries.Wait(); m.refusedCount > 0 {
+				t.Errorf("%d queries of 32 clients were refused with hasBackfill = %t", m.refusedCount, hasBackfill)
+			}
+		})
+	}
+}
+
+// The budget counts only the start of a long query.
+func TestFloodOfLongQueriesLeavesSlotsToIngestAndDDL(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := startSimulation(t, 1, time.Second, false)
+		defer m.queries.Wait()
+		s := m.nodes[0]
+		m.sendQueries(10, 5*time.Second)
+		if duration := measureSteps(t, s, WriteQuery, 100); duration > 200*time.Millisecond {
+			t.Errorf("100 ms of DDL took %v", duration)
 		}
-		workers.Wait()
-		ingestTime, queryTime := slots.GetLoad(Bulk).UsedTime+slots.GetLoad(Merge).UsedTime, slots.GetLoad(ShortQuery).UsedTime
-		if share := float64(ingestTime) / float64(ingestTime+queryTime); share < 0.4 || share > 0.6 {
-			t.Errorf("ingest has had %.2f of the slots, expected about half", share)
+		m.sendQueries(10, time.Minute)
+		getQueryTime := func() time.Duration { return s.GetLoad(ShortQuery).UsedTime + s.GetLoad(LongQuery).UsedTime }
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for _, class := range []Class{Bulk, Bulk, Merge, Merge} {
+			m.queries.Go(func() { _ = runSteps(ctx, s, class, math.MaxInt) })
 		}
-		require.NoError(t, slots.AdmitStatement())
+		startTime := getQueryTime()
+		m.sendQueries(10, 5*time.Second)
+		queryTime, ingestTime := getQueryTime()-startTime, s.GetLoad(Bulk).UsedTime+s.GetLoad(Merge).UsedTime
+		if share := float64(queryTime) / float64(queryTime+ingestTime); share < 0.15 || share > 0.3 {
+			t.Errorf("queries have had %.2f of the slots, expected about %.2f", share, backfillQueryShare)
+		}
 	})
 }

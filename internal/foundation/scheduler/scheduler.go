@@ -6,6 +6,8 @@
 // The classes share the slots by weighted fair queueing, so an idle class leaves its share to the others and none starves.
 // A class that is behind its share does not wait for a slot of one that is ahead: it starts at once, and the other gives its
 // slot up at the end of its time slice. Within a class, the task with the earliest deadline runs. journal/scheduler.md has the measurements.
+//
+// Queries also wait for their start (queries.go), within a budget (budget.go), and are refused if too many wait (overload.go).
 package scheduler
 
 import (
@@ -23,6 +25,10 @@ const (
 	timeSlice = 4 * time.Millisecond
 	// blockedTimeout is the time without a call after which a worker's slot stops counting. It is probably waiting for a disk or a lock.
 	blockedTimeout = 100 * time.Millisecond
+	// computationTimeout replaces blockedTimeout for a worker that only computes, but cannot call Acquire meanwhile.
+	computationTimeout = 5 * time.Second
+	// The timer runs at timerInterval while anything waits, and for samplingPeriod after the start of a query.
+	timerInterval, samplingPeriod = blockedTimeout / 4, time.Second
 )
 
 // Default schedules the cores of this process.
@@ -37,10 +43,13 @@ type Scheduler struct {
 	classes [classCount]classState
 	running []*Worker // Those that hold a slot.
 	// virtualTime follows the least virtualTime of the classes that have work. It never decreases.
-	virtualTime  time.Duration
-	isTimerSet   bool  // The timer detects blocked workers while others wait.
-	isOverloaded bool  // The result of the last admission of a query, while any waits.
-	partCounts   []int // The running ReportMergeBacklog calls, sorted.
+	virtualTime time.Duration
+	// timerTime is when the timer is due, or zero. It detects blocked workers, starts queries and measures the wakeup delay.
+	timerTime  time.Time
+	partCounts []int // The running ReportMergeBacklog calls, sorted.
+	queries    queryQueue
+	budget     budget
+	overload   overloadDetector
 }
 
 type classState struct {
@@ -50,7 +59,9 @@ type classState struct {
 }
 
 // New returns a scheduler with slotCount slots.
-func New(slotCount int) *Scheduler { return &Scheduler{slotCount: slotCount} }
+func New(slotCount int) *Scheduler {
+	return &Scheduler{slotCount: slotCount, budget: budget{slotCount: slotCount}}
+}
 
 // Load describes the demand of one class.
 type Load struct {
@@ -87,43 +98,42 @@ func (s *Scheduler) GetDemand() float64 {
 // dispatch grants slots to the waiters of each class, as far as that class and those before it leave any.
 func (s *Scheduler) dispatch(now time.Time) {
 	heldCounts := s.chargeWorkers(now)
-	s.isOverloaded = s.isOverloaded && len(s.classes[ShortQuery].waiters) > 0
-	heldCount, hasWaiters := 0, false
+	s.budget.refill(now)
+	s.startQueries(now)
+	heldCount, hasWaiters := 0, len(s.queries.waiting) > 0 || now.Sub(s.queries.lastStartTime).Abs() < samplingPeriod
 	for _, class := range s.rankClasses() {
 		state := &s.classes[class]
-		for heldCount += heldCounts[class]; heldCount < s.slotCount; heldCount++ {
-			index := s.selectWaiter(class)
-			if index < 0 {
-				break
-			}
-			w := state.waiters[index]
-			state.waiters = slices.Delete(state.waiters, index, index+1)
-			w.task.recordGrant()
+		for heldCount += heldCounts[class]; heldCount < s.slotCount && len(state.waiters) > 0; heldCount++ {
+			w := state.waiters[0]
+			state.waiters = slices.Delete(state.waiters, 0, 1)
+			w.task.waitingCount--
 			w.takeSlot(now)
 			w.granted <- struct{}{}
 		}
 		hasWaiters = hasWaiters || len(state.waiters) > 0
 	}
-	if hasWaiters && !s.isTimerSet {
-		s.isTimerSet = true
-		time.AfterFunc(blockedTimeout/4, s.handleTimer)
+	if hasWaiters && s.timerTime.IsZero() {
+		s.timerTime = now.Add(timerInterval)
+		time.AfterFunc(timerInterval, s.handleTimer)
 	}
 }
 
 func (s *Scheduler) handleTimer() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isTimerSet = false
-	s.dispatch(time.Now())
+	now := time.Now()
+	s.budget.recordWakeupDelay(now.Sub(s.timerTime))
+	s.timerTime = time.Time{}
+	s.dispatch(now)
 }
 
 // chargeWorkers brings the virtual times up to now, and returns the slots that each class holds in workers that are not blocked.
 func (s *Scheduler) chargeWorkers(now time.Time) (heldCounts [classCount]int) {
 	for _, w := range s.running {
-		blockTime := w.grantTime.Add(blockedTimeout)
+		blockTime := w.grantTime.Add(w.blockedTimeout)
 		if slotTime := min(now.Sub(w.chargeTime), blockTime.Sub(w.chargeTime)); slotTime > 0 {
 			w.chargeTime = now
-			w.task.charge(slotTime)
+			w.task.charge(slotTime, now)
 		}
 		if now.Before(blockTime) {
 			heldCounts[w.task.class]++

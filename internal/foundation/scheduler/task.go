@@ -4,29 +4,27 @@ import (
 	"context"
 	"slices"
 	"sort"
-	"sync/atomic"
 	"time"
 )
 
 // A task runs in the order of its deadline until it has used orderedTime, so equal inserts finish in their order of arrival.
-// From then on it takes turns with the others, as a scan does from its start.
+// From then on it takes turns with the others, as a query does from its start.
 const orderedTime = 100 * time.Millisecond
 
-// Task is one insert, merge or scan. It needs no cleanup.
+// Task is one insert, merge or query.
 type Task struct {
 	scheduler *Scheduler
 	class     Class
-	deadline  time.Time // Only orders the waiters. Nothing happens when it passes. Zero for a scan.
+	deadline  time.Time // Only orders the waiters. Nothing happens when it passes. Zero for a query.
 	usedTime  time.Duration
-
-	// The stages of a scan. See scans.go.
-	isStarted, isAdmitted bool
-	canBeRefused          atomic.Bool
+	// waitingCount is the number of its workers that wait for a slot.
+	waitingCount int
+	query        *queryState // Nil unless it is from NewQuery.
 }
 
-// NewTask returns a task that is never refused. deadline is usually the time at which its work arrived.
+// NewTask returns a task that needs no cleanup. deadline is usually the time at which its work arrived.
 func (s *Scheduler) NewTask(class Class, deadline time.Time) *Task {
-	return &Task{scheduler: s, class: class, deadline: deadline, isStarted: true, isAdmitted: true}
+	return &Task{scheduler: s, class: class, deadline: deadline}
 }
 
 // GetUsedTime returns the time for which the workers of t have held slots.
@@ -36,11 +34,17 @@ func (t *Task) GetUsedTime() time.Duration {
 	return t.usedTime
 }
 
-func (t *Task) charge(slotTime time.Duration) {
+func (t *Task) charge(slotTime time.Duration, now time.Time) {
 	state := &t.scheduler.classes[t.class]
 	state.usedTime += slotTime
 	state.virtualTime += slotTime / t.scheduler.getWeight(t.class)
 	t.usedTime += slotTime
+	if t.class == Bulk {
+		t.scheduler.budget.backfillTime += slotTime
+	} else if t.query != nil {
+		t.query.lastActiveTime = now
+		t.scheduler.budget.charge(t.query, slotTime)
+	}
 	if t.class == ShortQuery && t.usedTime > shortQueryTime {
 		t.class = LongQuery
 	}
@@ -48,8 +52,9 @@ func (t *Task) charge(slotTime time.Duration) {
 
 // Worker holds at most one slot for one goroutine of a task. Release and Acquire do nothing if it is nil.
 type Worker struct {
-	task    *Task
-	granted chan struct{}
+	task           *Task
+	granted        chan struct{}
+	blockedTimeout time.Duration
 	// remainingTime is the rest of the time slice, not counting the time since grantTime.
 	remainingTime time.Duration
 
@@ -60,7 +65,14 @@ type Worker struct {
 }
 
 // NewWorker returns a worker that holds no slot.
-func (t *Task) NewWorker() *Worker { return &Worker{task: t, granted: make(chan struct{}, 1)} }
+func (t *Task) NewWorker() *Worker {
+	return &Worker{task: t, granted: make(chan struct{}, 1), blockedTimeout: blockedTimeout}
+}
+
+// NewComputingWorker is NewWorker for work that does not block but cannot be divided, such as the compilation of a statement.
+func (t *Task) NewComputingWorker() *Worker {
+	return &Worker{task: t, granted: make(chan struct{}, 1), blockedTimeout: computationTimeout}
+}
 
 // Acquire returns when w holds a slot. A holder calls it again every few milliseconds, so that more urgent work can run
 // first, and must not hold a lock that such work needs. After an error w holds no slot.
@@ -91,6 +103,7 @@ func (w *Worker) Acquire(ctx context.Context) error {
 	}
 	index := sort.Search(len(state.waiters), func(index int) bool { return state.waiters[index].deadline.After(w.deadline) })
 	state.waiters = slices.Insert(state.waiters, index, w)
+	w.task.waitingCount++
 	s.dispatch(now)
 	s.mutex.Unlock()
 
@@ -100,6 +113,8 @@ func (w *Worker) Acquire(ctx context.Context) error {
 		defer s.mutex.Unlock()
 		if state.waiters = deleteFirst(state.waiters, w); len(w.granted) > 0 {
 			<-w.granted
+		} else if !w.hasSlot {
+			w.task.waitingCount--
 		}
 		now = time.Now()
 		w.returnSlot(now)
@@ -110,22 +125,11 @@ func (w *Worker) Acquire(ctx context.Context) error {
 }
 
 func (w *Worker) waitForGrant(ctx context.Context) error {
-	var timeout <-chan time.Time
-	if len(w.granted) == 0 && w.task.canBeRefused.Load() {
-		timeout = time.After(scanStartTimeout)
+	select {
+	case <-w.granted:
+	case <-ctx.Done():
 	}
-	for {
-		select {
-		case <-w.granted:
-			return ctx.Err()
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-timeout:
-			if w.task.canBeRefused.Load() {
-				return errScanRefused
-			}
-		}
-	}
+	return ctx.Err()
 }
 
 // Release returns the slot, if w holds one. A worker calls it before it waits for anything other than a core, and at its end.

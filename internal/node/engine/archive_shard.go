@@ -135,7 +135,7 @@ func (e *Engine) insertArchive(ctx context.Context, target *schema.Table, read p
 		return err
 	}
 	defer insert.Abort()
-	request := query.Request{Settings: settings.Default(), Archive: &read, QueryID: token, Select: &sql.Select{From: &sql.TableSource{Table: ddl.GetName(target)}}}
+	request := query.Request{Settings: settings.Default(), Archive: &read, IsForWrite: true, QueryID: token, Select: &sql.Select{From: &sql.TableSource{Table: ddl.GetName(target)}}}
 	for _, field := range insert.Fields() {
 		request.Select.Columns = append(request.Select.Columns, sql.NewIdentifier(field.Name))
 	}

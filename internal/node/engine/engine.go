@@ -135,6 +135,7 @@ type execution struct {
 	process  *process // Nil for an INSERT with client data.
 	progress query.Progress
 	result   Result
+	isWrite  bool // Its queries are never refused for overload.
 }
 
 // Execute runs any statement except an INSERT with client data. A statement without a result does not call

@@ -40,6 +40,8 @@ func (e *Engine) RegisterMetrics(registerer prometheus.Registerer) {
 		func() float64 { return float64(e.processes.count()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "lodestone_query_memory_bytes", Help: "Memory that queries have reserved on this node."},
 		func() float64 { return float64(e.executor.GetMemoryUsage()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "lodestone_admission_threshold", Help: "Least priority that a query of this node needs. It admits a share of exp(-threshold)."},
+		e.executor.GetThreshold)
 }
 
 // LogStatement records the outcome of a client's request in system.query_log and in the metrics. statement is nil if it was not parsed.

@@ -13,6 +13,7 @@ func (x *execution) newRequest(statement *sql.Select) query.Request {
 	request := query.Request{
 		Select: statement, Database: x.qualify(sql.TableName{}).Database, Settings: x.settings, Parameters: x.session.Parameters,
 		User: x.session.User.Name, IsAdmin: x.session.User.Role >= auth.Admin, QueryID: x.session.QueryID,
+		Admission: x.session.admission, IsForWrite: x.isWrite,
 	}
 	if x.process != nil {
 		request.QueryID, request.QueryText = x.process.queryID, x.process.text

@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/config/auth"
@@ -9,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
+	"lodestone.example/lodestone.git/internal/statements/query"
 )
 
 // Session is the state of one client connection or HTTP request. One goroutine uses it at a time.
@@ -30,6 +33,31 @@ type Session struct {
 	ProgressInterval time.Duration
 	// InterruptOutput, if not nil, makes a blocked write to the client fail. Another goroutine calls it.
 	InterruptOutput func()
+
+	admission query.Admission // Set by ParseQuery.
+}
+
+// maxUnadmittedQueryBytes of a query take about as long to parse as to receive and refuse.
+const maxUnadmittedQueryBytes = 4 << 10
+
+// IsQuery reports whether the statement that begins with text is a SELECT.
+func IsQuery(text string) bool {
+	word := sql.GetFirstWord(strings.TrimLeft(text, "( \t\r\n"))
+	return strings.EqualFold(word, "SELECT") || strings.EqualFold(word, "WITH")
+}
+
+// ParseQuery parses a text that satisfies IsQuery. A long one is admitted first, and can be refused. session must serve only this statement.
+func (e *Engine) ParseQuery(ctx context.Context, session *Session, text string) (statement sql.Statement, err error) {
+	parse := func() (err error) {
+		statement, err = sql.ParseWithParameters(text, session.Parameters)
+		return err
+	}
+	if len(text) > maxUnadmittedQueryBytes {
+		session.admission, err = e.executor.AdmitAndParse(ctx, parse)
+	} else {
+		err = parse()
+	}
+	return statement, err
 }
 
 // GetSettings returns the settings of the session with the SETTINGS clause of statement applied.
@@ -83,7 +111,7 @@ func (e *Engine) authorize(session *Session, statement sql.Statement) (*executio
 	if statementSettings.GetTimeZone() != "" && role == auth.Admin && canHaveTimeValue(statement) {
 		return nil, errcode.New(errcode.NotImplemented, "this statement reads its values in UTC, so it is not supported with session_timezone; add SETTINGS session_timezone = ''")
 	}
-	return &execution{Engine: e, session: session, settings: statementSettings}, nil
+	return &execution{Engine: e, session: session, settings: statementSettings, isWrite: role > auth.ReadOnly}, nil
 }
 
 // canHaveTimeValue reports whether an admin's statement can select stored rows by a value, such as that of a partition.

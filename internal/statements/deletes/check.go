@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -58,8 +59,7 @@ type rowFailure struct{ error }
 // table is the definition after the statement. reportProgress is called concurrently, for each file and each evaluated granule.
 func (c Check) FindFailure(ctx context.Context, snapshot *part.Snapshot, table *schema.Table, reportProgress func()) (failure, err error) {
 	// As a scan, a long check takes no cores from the merges of fresh parts.
-	checker := fileChecker{Check: c, snapshot: snapshot, table: table, task: scheduler.Default.NewScan(), reportProgress: reportProgress}
-	checker.task.DisableRefusal()
+	checker := fileChecker{Check: c, snapshot: snapshot, table: table, task: scheduler.Default.NewTask(scheduler.WriteQuery, time.Time{}), reportProgress: reportProgress}
 	if err := checker.compile(); err != nil {
 		return nil, err
 	}

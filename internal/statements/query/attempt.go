@@ -12,6 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/format/nativeblock"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
@@ -54,7 +55,7 @@ func (t *target) newAttempt(ctx context.Context, c candidate) *attempt {
 	a.memory = operator.NewMemory(t.environment.Memory, "", 0)
 	a.file = a.memory.NewTemporaryFile()
 	if c.nodeName == t.node.Name {
-		a.local = t.newFragmentRun(a.ctx, a.getFragment(), a.memory)
+		a.local = t.newFragmentRun(a.ctx, a.getFragment(), a.memory, t.task)
 		for name, data := range t.data {
 			a.local.environment.AddData(name, data)
 		}
@@ -65,7 +66,7 @@ func (t *target) newAttempt(ctx context.Context, c candidate) *attempt {
 func (a *attempt) getFragment() *fragment {
 	f := a.target.fragment
 	f.IsFallback, f.ExpectedState = a.isFallback, a.target.pin.state
-	f.MayRedirect = a.mayRedirect
+	f.MayRedirect, f.Age = a.mayRedirect, time.Since(f.Session.Admission.arrivalTime)
 	f.RelayedShards, f.Bucket = a.target.relayedShards, a.target.bucket
 	f.Session.CanRestart = f.Session.CanRestart && a.target.canRestart()
 	return &f
@@ -138,6 +139,7 @@ func (a *attempt) readRemote(deliveredHashes []uint64) error {
 	if len(deliveredHashes) > 0 {
 		encodedHashes = f.appendData(nil, deliveredHashesName, newHashData(deliveredHashes))
 	}
+	a.target.task.AddOverhead(attemptOverhead + time.Duration(len(a.target.encodedData))*byteOverhead)
 	stream, err := fragmentMethod.Open(a.ctx, a.target.config.PeerClient, a.nodeName, f)
 	if err != nil {
 		return err
@@ -160,6 +162,13 @@ func (a *attempt) readRemote(deliveredHashes []uint64) error {
 			if isStarted, err = true, a.start(message.Status); err != nil {
 				return err
 			}
+		}
+		if message.IsLast && message.FasterReplica == "" {
+			a.target.thresholds.record(announcement{NodeName: a.nodeName, Threshold: float64(message.Threshold)})
+		}
+		if message.IsRefused {
+			_ = stream.Finish()
+			return scheduler.ErrOverloaded
 		}
 		if failure := message.Failure; failure != nil {
 			return errcode.NewPermanent(failure.Code, "%s", failure.Message)
@@ -229,6 +238,7 @@ func (a *attempt) dropHeldResult() {
 }
 
 func (a *attempt) receiveBlock(stream *peer.Stream, header blockHeader) error {
+	a.target.task.AddOverhead(time.Duration(header.SizeBytes) * byteOverhead)
 	receive := func() (encodedBlock, error) { return receiveBlock(stream, header, a.recordActivity) }
 	if !a.target.isStreamed {
 		return a.holdBlock(header.SizeBytes, receive)
@@ -369,6 +379,9 @@ func (a *attempt) getHeartbeatAge() time.Duration {
 	if a.isDelivering || a.local != nil {
 		return 0
 	}
+	if a.status.IsQueued {
+		return time.Since(a.lastMessageTime) - queuedHeartbeatDelay
+	}
 	return time.Since(a.lastMessageTime)
 }
 
@@ -393,7 +406,7 @@ func (a *attempt) isStalled() bool {
 	defer a.mutex.Unlock()
 	median := time.Duration(t.medianDuration.Load())
 	switch {
-	case a.isDelivering:
+	case a.isDelivering || a.status.IsQueued:
 		return false
 	case !a.status.IsStarted:
 		return time.Since(a.lastProgressTime) >= t.getUnresponsiveDelay()

@@ -285,5 +285,7 @@ func (e *Executor) isSuspected(nodeName string) bool {
 func (d *distribution) mergeStates(block *column.Block) error {
 	d.mergeSlots <- struct{}{}
 	defer func() { <-d.mergeSlots }()
+	startTime := time.Now()
+	defer func() { d.task.AddOverhead(time.Since(startTime)) }()
 	return d.aggregation.MergeStates(block)
 }

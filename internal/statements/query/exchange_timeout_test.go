@@ -133,7 +133,7 @@ func TestUnreadBucketEndsHandler(t *testing.T) {
 func newAggregatedRun(t *testing.T, node *testNode) (*fragmentRun, *operator.Aggregation) {
 	memory := operator.NewMemory(node.executor.memory, "", 0)
 	t.Cleanup(memory.Release)
-	run := node.executor.newFragmentRun(t.Context(), &fragment{}, memory)
+	run := node.executor.newFragmentRun(t.Context(), &fragment{}, memory, node.executor.newTask(&session{}))
 	fields := []column.Field{{Name: "number", Type: column.UInt64}}
 	aggregation, err := run.environment.NewAggregation(&plan.Aggregate{Keys: []string{"number"}}, fields)
 	require.NoError(t, err)

@@ -13,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/expr"
@@ -34,6 +35,10 @@ type session struct {
 	MemoryRestartCount int
 	// FunctionVersion is that of the coordinator's queries. 81409328 ignores it, and sends none.
 	FunctionVersion int
+	// Coordinator is the node that gets announcements of thresholds. 81409328 sends none of these three.
+	Coordinator string
+	Admission   Admission
+	IsForWrite  bool `cbor:",omitempty"`
 }
 
 // execution is one statement on its coordinator. It implements plan.Host.
@@ -43,6 +48,10 @@ type execution struct {
 	environment *operator.Environment
 	counters    *scan.Counters
 	resultRows  atomic.Uint64
+	// admission outlasts a restart. planner belongs to the goroutine that plans, and is nil before the first stored table.
+	admission *Admission
+	task      *scheduler.Task
+	planner   *scheduler.Worker
 	// attempts counts the goroutines that read a replica. A cancelled one can outlive the statement.
 	attempts sync.WaitGroup
 	// trackedMemory holds the hashes of streamed rows, which are kept for a failover.
@@ -74,15 +83,15 @@ func newSession(request Request) session {
 	return session{
 		FunctionVersion: schema.CurrentFunctionVersion,
 
-		CanRestart: true,
-		Settings:   request.Settings, Database: cmp.Or(request.Database, "default"), User: request.User, IsAdmin: request.IsAdmin,
+		CanRestart: true, Admission: request.Admission, IsForWrite: request.IsForWrite,
+		Settings: request.Settings, Database: cmp.Or(request.Database, "default"), User: request.User, IsAdmin: request.IsAdmin,
 		Now: time.Now().Round(0), QueryID: request.QueryID, QueryText: request.QueryText[:min(len(request.QueryText), maximumSharedTextBytes)],
 	}
 }
 
 // newExecution returns the statement of s. cancel ends ctx.
 func (e *Executor) newExecution(ctx context.Context, s session, cancel context.CancelCauseFunc) *execution {
-	x := &execution{Executor: e, session: s, counters: &scan.Counters{MaximumRows: s.Settings.MaxRowsToRead}}
+	x := &execution{Executor: e, session: s, task: e.newTask(&s), counters: &scan.Counters{MaximumRows: s.Settings.MaxRowsToRead}}
 	x.environment = e.newEnvironment(ctx, &s, e.openAccount(&s, x.canRestart, cancel))
 	x.leaseContext, x.releaseLeases = context.WithCancel(ctx)
 	x.readsByUUID, x.tablesByName = map[string]*tableReads{}, map[sql.TableName]*schema.Table{}
@@ -184,11 +193,12 @@ func (x *execution) ResolveTable(ctx context.Context, name sql.TableName) (*sche
 	table := x.tablesByName[name]
 	x.mutex.Unlock()
 	if table == nil {
-		err := x.scheduler.AdmitStatement() // This precedes most of the planning, and spares the system tables.
-		if err == nil {
-			table, err = x.config.Tables.Resolve(ctx, name.Database, name.Name)
+		x.planner.Release()
+		var err error
+		if table, err = x.config.Tables.Resolve(ctx, name.Database, name.Name); err != nil {
+			return nil, err
 		}
-		if err != nil {
+		if err := x.startPlanning(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -213,7 +223,11 @@ func (x *execution) checkNamedQueries(ctx context.Context) error {
 		if table.NamedQuery == nil {
 			continue
 		}
-		current, err := x.config.Tables.Resolve(ctx, name.Database, name.Name)
+		var current *schema.Table
+		err := x.runWithoutSlot(ctx, func() (err error) {
+			current, err = x.config.Tables.Resolve(ctx, name.Database, name.Name)
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -225,12 +239,16 @@ func (x *execution) checkNamedQueries(ctx context.Context) error {
 }
 
 // Collect implements plan.Host.
-func (x *execution) Collect(ctx context.Context, pipeline *plan.Pipeline) (*column.Block, error) {
+func (x *execution) Collect(ctx context.Context, pipeline *plan.Pipeline) (rows *column.Block, err error) {
 	stream, err := x.buildPipeline(ctx, pipeline)
 	if err != nil {
 		return nil, err
 	}
-	return x.environment.Collect(ctx, stream)
+	err = x.runWithoutSlot(ctx, func() error {
+		rows, err = x.environment.Collect(ctx, stream)
+		return err
+	})
+	return rows, err
 }
 
 // AddData implements plan.Host.
@@ -284,7 +302,11 @@ func (x *execution) buildSource(ctx context.Context, pipeline *plan.Pipeline) (o
 		}
 		return operator.Concatenate(fields, branches), pipeline.Steps, nil
 	case source.Virtual != nil && source.Scope == plan.ThisNode:
-		stream, err := x.openVirtualTable(&x.session, source, pipeline.Steps, x.counters)
+		var stream operator.Stream
+		err := x.runWithoutSlot(ctx, func() (err error) {
+			stream, err = x.openVirtualTable(&x.session, source, pipeline.Steps, x.counters)
+			return err
+		})
 		return stream, pipeline.Steps, err
 	}
 	shardSteps, coordinatorSteps := plan.Split(pipeline.Steps)

@@ -7,6 +7,7 @@
 // steps. A replica that fails or stalls is replaced by another, without losing or repeating a row.
 // Relays combine the results of many shards (relay.go), and reducers merge a large aggregation (exchange.go).
 // All references of a statement to one table see one state of each shard: see tableReads.
+// Under overload, the coordinator refuses a statement before it sends a fragment (admission.go).
 package query
 
 import (
@@ -14,6 +15,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -89,6 +91,9 @@ type Request struct {
 	InterruptOutput func()
 	// QueryID and QueryText name the statement in its fragments.
 	QueryID, QueryText string
+	// Admission is optional. IsForWrite says that the statement is part of DDL, an archive or an insert. It then needs none, and does not wait behind queries.
+	Admission  Admission
+	IsForWrite bool
 
 	needsOnlyTypes bool // See plan.Options.
 }
@@ -131,6 +136,8 @@ type Executor struct {
 	unresponsiveSince sync.Map
 	timing            timing
 	scheduler         *scheduler.Scheduler
+	thresholds        thresholdExchange
+	retries           retryBudget
 	leases            leaseTable
 	dictionaries      dictionaryCache
 	units             unitCache
@@ -146,11 +153,13 @@ func New(config Config) *Executor {
 	e.allTrackedMemory = operator.NewMemory(nil, "", limitBytes/trackedShare)
 	e.scheduler, e.units.limitBytes = scheduler.Default, int(limitBytes/unitCacheShare)
 	e.node, _ = config.Topology.FindNode(config.NodeName)
+	e.thresholds.subscribers = map[string]time.Time{}
 	e.leases.entries = map[string]*leaseEntry{}
 	e.maximumDirectShards = defaultMaximumDirectShards
 	e.dictionaries.memory, e.dictionaries.entries = operator.NewMemory(e.memory, "the dictionaries", limitBytes/dictionaryShare), map[plan.DictionaryKey]*cachedDictionary{}
 	dictionaryMethod.Handle(config.PeerServer, e.serveDictionary)
 	bucketMethod.Handle(config.PeerServer, e.serveBucket)
+	thresholdMethod.Handle(config.PeerServer, e.serveThreshold)
 	leaseMethod.Handle(config.PeerServer, e.serveLease)
 	fragmentMethod.Handle(config.PeerServer, e.serveFragment)
 	return e
@@ -161,7 +170,7 @@ func New(config Config) *Executor {
 func (e *Executor) Run(ctx context.Context, request Request, output column.BlockWriter) (Statistics, error) {
 	return e.execute(ctx, request, func(ctx context.Context, x *execution, statement *plan.Statement) error {
 		stream, err := x.buildPipeline(ctx, statement.Pipeline)
-		if err != nil {
+		if x.planner.Release(); err != nil {
 			return err
 		}
 		return newResultWriter(x, statement.Fields, &request, output).writeStream(ctx, stream)

@@ -5,9 +5,11 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/protocol/growth"
 	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
 	"lodestone.example/lodestone.git/internal/sql"
@@ -42,6 +44,8 @@ type fragment struct {
 	// Exchange, if not nil, makes the groups of Bucket the source.
 	Exchange *exchangeInput `cbor:",omitempty"`
 	Bucket   int            `cbor:",omitempty"`
+	// Age is the time since the statement arrived. The clocks of the nodes can differ.
+	Age time.Duration `cbor:",omitempty"`
 	// Data describes the values that Steps refer to. On the network, their blocks follow the fragment.
 	Data []dataHeader
 }
@@ -85,6 +89,7 @@ func splitAggregate(steps []plan.Step) ([]plan.Step, *plan.Aggregate) {
 type fragmentStatus struct {
 	IsStarted           bool // The snapshot is open.
 	IsStale             bool
+	IsQueued            bool          `cbor:",omitempty"` // It waits for its start, and the next heartbeat can be later by queuedHeartbeatDelay.
 	MayLackRows         bool          `cbor:",omitempty"` // See part.Snapshot.
 	HasWaited           bool          `cbor:",omitempty"` // For memory or for other nodes, so its duration says nothing about the replica.
 	State               snapshotState // Valid if IsStarted.
@@ -99,18 +104,19 @@ type fragmentRun struct {
 	executor    *Executor
 	fragment    *fragment
 	environment *operator.Environment
+	task        *scheduler.Task // That of the statement on its coordinator.
 
 	counters                      scan.Counters
 	isStarted, isStale, isScanned atomic.Bool
 	isWaitingForDisk, hasWaited   atomic.Bool
-	mayLackRows                   atomic.Bool
+	mayLackRows, isQueued         atomic.Bool
 	foundRowCount                 atomic.Int64
 	state                         atomic.Pointer[snapshotState]
 	queueReport                   atomic.Pointer[insertqueue.Report] // Until it is sent.
 }
 
-func (e *Executor) newFragmentRun(ctx context.Context, f *fragment, memory *operator.Memory) *fragmentRun {
-	r := &fragmentRun{executor: e, fragment: f, environment: e.newEnvironment(ctx, &f.Session, memory)}
+func (e *Executor) newFragmentRun(ctx context.Context, f *fragment, memory *operator.Memory, task *scheduler.Task) *fragmentRun {
+	r := &fragmentRun{executor: e, fragment: f, task: task, environment: e.newEnvironment(ctx, &f.Session, memory)}
 	r.counters.MaximumRows = f.Session.Settings.MaxRowsToRead
 	return r
 }
@@ -126,6 +132,7 @@ func (r *fragmentRun) getStatus() fragmentStatus {
 		ReadRows: r.counters.ReadRows.Load(), ReadBytes: r.counters.ReadBytes.Load(), Steps: r.counters.Steps.Load() + finishedWriteCount,
 		RowsBeforeLimit: r.environment.RowsBeforeLimit.Load(), FoundRowCount: r.foundRowCount.Load(),
 	}
+	status.IsQueued = r.isQueued.Load()
 	if state := r.state.Load(); state != nil {
 		status.State = *state
 	}
@@ -149,13 +156,15 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 	var projected *projectedRead
 	var units *unitAggregation
 	var err error
+	var compiler *scheduler.Worker // It holds a slot until the steps are compiled.
+	defer func() { compiler.Release() }()
 	waitUntilDurable := func(context.Context) error { return nil }
 	if r.fragment.Exchange != nil {
 		source, err = r.openBucket()
 	} else if r.fragment.Source.Table == nil {
 		source, err = r.executor.openVirtualTable(&r.fragment.Session, r.fragment.Source, steps, &r.counters)
 	} else {
-		if err := r.executor.scheduler.AdmitFragment(); err != nil {
+		if err := r.waitForStart(ctx); err != nil {
 			return nil, err
 		}
 		if snapshot, err = r.openSnapshot(ctx); err != nil {
@@ -172,6 +181,10 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 			}
 		}
 		if err := cmp.Or(r.recordState(snapshot), r.reportQueue(snapshot)); err != nil {
+			return nil, err
+		}
+		compiler = r.task.NewComputingWorker()
+		if err := r.acquireSlot(ctx, compiler); err != nil {
 			return nil, err
 		}
 		if snapshot, err = r.applyRollups(snapshot); err != nil {
@@ -191,6 +204,7 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 	if err != nil {
 		return nil, err
 	}
+	compiler.Release()
 	r.isStarted.Store(true)
 	if err := onStart(); err != nil {
 		return nil, err
@@ -199,6 +213,9 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 		if areFound, err := r.findDeliveredRows(ctx, *snapshot); !areFound {
 			return nil, err
 		}
+	}
+	if err := r.acquireSlot(ctx, compiler); err != nil {
+		return nil, err
 	}
 	runSource := source.Run
 	source.Run = func(scanContext context.Context, newConsumer func() operator.Consumer) error {
@@ -217,6 +234,7 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 		return nil, err
 	}
 	if aggregate == nil {
+		compiler.Release()
 		return nil, stream.RunSerial(ctx, func(block *column.Block) error {
 			if err := waitUntilDurable(ctx); err != nil {
 				return err
@@ -225,7 +243,7 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 		})
 	}
 	aggregation, err := r.environment.NewAggregation(aggregate, stream.Fields)
-	if err != nil {
+	if compiler.Release(); err != nil {
 		return nil, err
 	}
 	aggregation.MaximumStateBytes = r.fragment.MaximumStateBytes
@@ -236,6 +254,23 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 		return aggregation, err
 	}
 	return aggregation, r.addStates(ctx, projected, aggregation)
+}
+
+// waitForStart and acquireSlot count as computing, because a second attempt on another replica would add to the overload.
+func (r *fragmentRun) waitForStart(ctx context.Context) error {
+	r.counters.ComputingCount.Add(1)
+	defer r.counters.ComputingCount.Add(-1)
+	defer r.isQueued.Store(false)
+	return r.executor.waitForStart(ctx, r.task, func() {
+		r.hasWaited.Store(true)
+		r.isQueued.Store(r.fragment.Session.Coordinator != "")
+	})
+}
+
+func (r *fragmentRun) acquireSlot(ctx context.Context, worker *scheduler.Worker) error {
+	r.counters.ComputingCount.Add(1)
+	defer r.counters.ComputingCount.Add(-1)
+	return worker.Acquire(ctx)
 }
 
 func (r *fragmentRun) applySteps(environment *operator.Environment, source operator.Stream, steps []plan.Step) (operator.Stream, error) {
@@ -259,7 +294,7 @@ func (r *fragmentRun) openScan(environment *operator.Environment, snapshot *part
 	if err := growth.CheckRead(r.fragment.Source.Table.LastDropVersion, snapshot.Table); err != nil && !isStaleLocalRead {
 		return operator.Stream{}, nil, err
 	}
-	request := scan.Request{Snapshot: snapshot, Columns: r.fragment.Source.Columns, Counters: &r.counters, Scheduler: r.executor.scheduler}
+	request := scan.Request{Snapshot: snapshot, Columns: r.fragment.Source.Columns, Counters: &r.counters, Task: r.task}
 	request.IgnoresIndexes = !r.fragment.Session.Settings.UsesSkipIndexes
 	request.IsStreamed = !slices.ContainsFunc(r.fragment.Steps, func(step plan.Step) bool { return step.Aggregate != nil || step.Sort != nil })
 	if len(steps) > 0 && steps[0].Filter != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 )
@@ -19,7 +20,11 @@ func (x *execution) collectRightSide(ctx context.Context, join *plan.Join) (isIn
 	if err != nil {
 		return false, err
 	}
-	rows, err := x.environment.CollectJoinSide(ctx, right, join.RightKeys)
+	var rows *column.Block
+	err = x.runWithoutSlot(ctx, func() error {
+		rows, err = x.environment.CollectJoinSide(ctx, right, join.RightKeys)
+		return err
+	})
 	if errors.Is(err, operator.ErrTableFull) {
 		x.largeJoinSides = append(x.largeJoinSides, join.RightName)
 		x.environment.RowsBeforeLimit.Store(rowsBeforeLimit) // The side runs again.

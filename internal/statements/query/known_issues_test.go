@@ -6,20 +6,10 @@ import (
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 // These tests are expected failures. Each requires the wrong result of its known issue, so that a fix also removes the issue.
-
-// HANG-300. The scheduler has no slot, so it neither limits nor counts this work.
-func TestExpectedFailureLongListIsCompiledWithoutSlot(t *testing.T) {
-	c := startIDCluster(t)
-	for _, node := range c.nodes {
-		node.executor.scheduler = scheduler.New(0)
-	}
-	c.checkQueryResult("SELECT count() FROM ids WHERE id IN ("+strings.Join(strings.Fields(strings.Repeat("1 2 3 4 5 ", 2000)), ",")+")", "5\n", false)
-}
 
 // HANG-310. The coordinator has a table of keys for each shard, and those never spill.
 func TestExpectedFailureDistinctOnManyShardsExceedsMemory(t *testing.T) {

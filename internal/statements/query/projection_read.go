@@ -100,7 +100,7 @@ func (r *fragmentRun) addStates(ctx context.Context, read *projectedRead, aggreg
 	r.isScanned.Store(false)
 	defer r.isScanned.Store(true)
 	planned := &read.planned
-	request := scan.Request{Snapshot: read.States, Columns: planned.Columns, Filter: planned.Filter.Expression, Counters: &r.counters, Scheduler: r.executor.scheduler}
+	request := scan.Request{Snapshot: read.States, Columns: planned.Columns, Filter: planned.Filter.Expression, Counters: &r.counters, Task: r.task}
 	request.Output = column.MapSlice(planned.Columns, func(c plan.SourceColumn) string { return c.Name })
 	stream, err := scan.NewStream(r.environment, request)
 	if err == nil && planned.States != nil {

@@ -68,7 +68,7 @@ func (t *target) canReadDirectly(ctx context.Context, err error) bool {
 
 // runRelay is run for a fragment with RelayedShards.
 func (r *fragmentRun) runRelay(ctx context.Context, emit func(*column.Block, []column.Field) error) (*operator.Aggregation, error) {
-	x := &execution{Executor: r.executor, session: r.fragment.Session, environment: r.environment, counters: &r.counters}
+	x := &execution{Executor: r.executor, session: r.fragment.Session, environment: r.environment, counters: &r.counters, task: r.task}
 	x.trackedMemory = r.environment.Memory
 	d, fields, err := x.newDistribution(ctx, r.fragment.Source, r.fragment.Steps)
 	if err != nil {

@@ -25,10 +25,15 @@ const (
 
 // runWithRestarts calls run with a new execution until it succeeds or cannot be repeated. It returns the last execution.
 func (e *Executor) runWithRestarts(ctx context.Context, request Request, run func(context.Context, *execution) error) (*execution, error) {
+	if request.Admission == (Admission{}) {
+		request.Admission = drawAdmission()
+		request.Admission.isAdmitted = request.IsForWrite
+	}
 	s, queue := newSession(request), queueState{}
+	s.Coordinator = e.node.Name
 	for delayCount, exchangeRestartCount := 0, 0; ; {
 		startTime := time.Now()
-		x, err := e.runExecution(ctx, s, queue, request.Progress, run)
+		x, err := e.runExecution(ctx, s, queue, &request, run)
 		switch queued, isQueued := errors.AsType[*queuedInsertsError](err); {
 		case isQueued && !x.canRestart():
 			return x, errcode.New(errcode.AllReplicasAreStale, "%w", queued)
@@ -55,18 +60,19 @@ func (e *Executor) runWithRestarts(ctx context.Context, request Request, run fun
 	}
 }
 
-func (e *Executor) runExecution(ctx context.Context, s session, queue queueState, progress *Progress, run func(context.Context, *execution) error) (*execution, error) {
+func (e *Executor) runExecution(ctx context.Context, s session, queue queueState, request *Request, run func(context.Context, *execution) error) (*execution, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	x := e.newExecution(ctx, s, cancel)
-	if x.queue, x.isStale = &queue, queue.isStale; progress != nil {
-		progress.execution.Store(x)
+	if x.queue, x.isStale, x.admission = &queue, queue.isStale, &request.Admission; request.Progress != nil {
+		request.Progress.execution.Store(x)
 	}
 	err := x.environment.Memory.WaitForAdmission(ctx, e.timing.admissionTimeout)
 	if err == nil {
 		err = operator.CatchPanic(func() error { return run(ctx, x) })
 	}
-	if err != nil && ctx.Err() != nil {
+	x.planner.Release()
+	if x.task.Finish(); err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
 	if errcode.Is(err, errcode.MemoryLimitExceeded) {

@@ -150,6 +150,7 @@ func (w *resultWriter) flush() error {
 			return err
 		}
 	}
+	w.execution.task.AddOverhead(time.Duration(w.buffer.SizeBytes()) * byteOverhead)
 	blockRows := cmp.Or(w.execution.session.Settings.MaxBlockSize, w.buffer.RowCount)
 	for start := 0; start < w.buffer.RowCount; start += blockRows {
 		if err := w.output.WriteBlock(w.buffer.Slice(start, min(start+blockRows, w.buffer.RowCount))); err != nil {

@@ -12,19 +12,29 @@ import (
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
-func TestOnlyLargeScanWaitsForSlot(t *testing.T) {
+// HANG-300. No node has a slot, or only the coordinator.
+func TestEveryStageOfQueryNeedsSlot(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1)
-	c.createTable("CREATE TABLE large ENGINE = MergeTree PARTITION BY id % 1 ORDER BY (id) AS SELECT number AS id FROM numbers(20000)")
-	c.createTable("CREATE TABLE small ENGINE = MergeTree PARTITION BY id % 1 ORDER BY (id) AS SELECT number AS id FROM numbers(5)")
+	c := startCluster(t, 2)
+	c.createTable("CREATE TABLE small ENGINE = MergeTree PARTITION BY id % 2 ORDER BY (id) AS SELECT number AS id FROM numbers(5)")
 	for _, node := range c.nodes {
 		node.executor.scheduler = scheduler.New(0)
 	}
-	_, _, err := c.nodes["s1r1"].runFormatted("SELECT sum(id) FROM large SETTINGS max_execution_time = 0.3", "TSV")
+	node := c.nodes["s1r1"]
+	const suffix = " SETTINGS max_execution_time = 0.2"
+	_, _, err := node.runFormatted("SELECT missing FROM small"+suffix, "TSV") // The analysis would find that error.
 	checkError(t, err, errcode.TimeoutExceeded, "max_execution_time")
-	if actual, _, err := c.nodes["s1r1"].runFormatted("SELECT sum(id) FROM small", "TSV"); err != nil || actual != "10\n" {
-		t.Errorf("result %q and error %v, expected 10", actual, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	_, err = node.executor.AdmitAndParse(ctx, func() error { return nil })
+	checkError(t, err, errcode.TimeoutExceeded, "")
+	if actual, _, err := node.runFormatted("SELECT 1", "TSV"); err != nil || actual != "1\n" {
+		t.Errorf("result %q and error %v without a stored table, expected 1", actual, err)
 	}
+	node = c.nodes["s1r2"]
+	node.executor.scheduler = scheduler.New(1)
+	_, _, err = node.runFormatted("SELECT count() FROM small WHERE id IN (7, 8, 9)"+suffix, "TSV") // It has no rows to scan.
+	checkError(t, err, errcode.TimeoutExceeded, "max_execution_time")
 	c.checkReleased()
 }
 

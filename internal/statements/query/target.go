@@ -13,6 +13,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
@@ -200,7 +201,7 @@ func (t *target) startIfNeeded(ctx context.Context) {
 			lostCount++
 		}
 	}
-	if isAnswering && t.scheduler.AdmitStatement() != nil { // A second attempt would add to the overload that delays the first.
+	if isAnswering && t.GetThreshold() > 0 { // A second attempt would add to the overload that delays the first.
 		return
 	}
 	index := slices.IndexFunc(t.candidates, func(c candidate) bool {
@@ -209,6 +210,11 @@ func (t *target) startIfNeeded(ctx context.Context) {
 	// Stale data is no substitute for a replica that is merely slow.
 	if index < 0 || t.candidates[index].isFallback && isAnswering && slices.ContainsFunc(t.running, func(a *attempt) bool { return !a.isFallback }) ||
 		!t.delivered.isResumable() || t.hasUnrepeatableRows() || lostCount >= maximumLostReplicas {
+		return
+	}
+	if len(t.running)+len(t.failures) == 0 {
+		t.retries.recordFirstAttempt()
+	} else if !t.retries.tryRetry(len(t.running) > 0) {
 		return
 	}
 	a := t.newAttempt(ctx, t.candidates[index])
@@ -287,6 +293,9 @@ func (t *target) handleResult(ctx context.Context, a *attempt) (isOver bool, err
 
 // isReplicaFailure reports whether another replica can succeed where one returned err.
 func isReplicaFailure(err error) bool {
+	if errors.Is(err, scheduler.ErrOverloaded) {
+		return false
+	}
 	switch code := errcode.Get(err); code {
 	case errcode.MemoryLimitExceeded, errcode.MetadataMismatch, errcode.Aborted:
 		return false

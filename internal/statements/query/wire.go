@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/format/nativeblock"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/sql"
@@ -26,6 +27,9 @@ var fragmentMethod = peer.NewStreamMethod[fragment]("query.fragment").WithClass(
 
 // startReportDelay lets a short aggregation send all its reports in one packet. No other shard waits for its start.
 const startReportDelay = 10 * time.Millisecond
+
+// queuedHeartbeatDelay keeps the heartbeats of a fragment that waits for its start from costing more than the fragment.
+const queuedHeartbeatDelay = time.Second
 
 // blockHeader precedes a block in the Native format.
 type blockHeader struct {
@@ -56,6 +60,10 @@ type report struct {
 	IsPreempted bool `cbor:",omitempty"`
 	// FasterReplica, in the only report, redirects a fragment with MayRedirect.
 	FasterReplica string `cbor:",omitempty"`
+	// IsRefused, in the last report, stands for scheduler.ErrOverloaded. Only a session with a Coordinator gets it.
+	IsRefused bool `cbor:",omitempty"`
+	// Threshold, in the last report, is that of the replica's scheduler.
+	Threshold float32 `cbor:",omitempty"`
 }
 
 type statementFailure struct {
@@ -105,6 +113,7 @@ type reporter struct {
 	mutex        sync.Mutex
 	stream       *peer.Stream
 	hasSentBlock atomic.Bool // The client can have seen its rows.
+	isQueued     bool        // Guarded by mutex. The last report has said so.
 	heartbeat    *time.Timer // Guarded by mutex. It is nil unless heartbeats are sent.
 }
 
@@ -117,6 +126,10 @@ func (r *reporter) send(message report, data []byte) error {
 // sendLocked leaves the flush to a heartbeat or to the end of the call, unless the coordinator can be waiting for message.
 func (r *reporter) sendLocked(message report, data []byte) error {
 	message.Status = r.run.getStatus()
+	if r.isQueued = message.Status.IsQueued; message.IsLast {
+		threshold, _ := r.run.executor.scheduler.GetThreshold()
+		message.Threshold = float32(threshold)
+	}
 	if message.Status.IsStarted {
 		message.Queue = r.run.queueReport.Swap(nil)
 	}
@@ -124,6 +137,7 @@ func (r *reporter) sendLocked(message report, data []byte) error {
 		return err
 	}
 	if len(data) > 0 {
+		r.run.task.AddOverhead(time.Duration(len(data)) * byteOverhead)
 		if _, err := r.stream.Write(data); err != nil {
 			return err
 		}
@@ -159,7 +173,9 @@ func (r *reporter) startHeartbeats(interval time.Duration) (stop func()) {
 		defer r.mutex.Unlock()
 		if r.heartbeat != nil {
 			_ = r.sendLocked(report{}, nil) // A broken connection also cancels the context of the fragment.
-			r.heartbeat.Reset(interval)
+			if r.heartbeat.Reset(interval); r.isQueued {
+				r.heartbeat.Reset(interval + queuedHeartbeatDelay)
+			}
 		}
 	})
 	return func() {
@@ -174,6 +190,7 @@ func (r *reporter) reportStart() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !r.run.fragment.endsWithAggregate() {
+		r.heartbeat.Reset(r.run.executor.timing.heartbeatInterval)
 		return r.sendLocked(report{}, nil)
 	}
 	r.heartbeat.Reset(startReportDelay)
@@ -184,6 +201,15 @@ func (e *Executor) serveFragment(ctx context.Context, f *fragment, stream *peer.
 	if nodeName := e.findRedirect(f); nodeName != "" {
 		return stream.Send(report{IsLast: true, FasterReplica: nodeName})
 	}
+	if err := e.admitFragment(f); err != nil && f.Session.Coordinator == "" {
+		return err
+	} else if err != nil {
+		threshold, _ := e.scheduler.GetThreshold()
+		return stream.Send(report{IsLast: true, IsRefused: true, Threshold: float32(threshold)})
+	}
+	task := e.newTask(&f.Session)
+	defer task.Finish()
+	task.AddOverhead(fragmentOverhead)
 	r := &reporter{stream: stream}
 	preempted, preempt := context.WithCancelCause(context.Background())
 	defer preempt(nil)
@@ -194,7 +220,7 @@ func (e *Executor) serveFragment(ctx context.Context, f *fragment, stream *peer.
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(preempted, cancel)()
-		r.run = e.newFragmentRun(ctx, f, memory)
+		r.run = e.newFragmentRun(ctx, f, memory, task)
 		running.Store(r.run)
 		defer r.startHeartbeats(e.timing.heartbeatInterval)()
 		err := operator.CatchPanic(func() error { return r.serve(ctx) })
@@ -215,6 +241,8 @@ func (e *Executor) serveFragment(ctx context.Context, f *fragment, stream *peer.
 	switch err := e.config.RunFragment(ctx, description, run); {
 	case errors.Is(err, operator.ErrPreempted) && s.CanRestart:
 		return r.send(report{IsLast: true, IsPreempted: true}, nil)
+	case errors.Is(err, scheduler.ErrOverloaded) && s.Coordinator != "":
+		return r.send(report{IsLast: true, IsRefused: true}, nil)
 	case errcode.IsPermanent(err):
 		return r.send(report{IsLast: true, Failure: &statementFailure{Code: errcode.Get(err), Message: err.Error()}}, nil)
 	case err != nil:
@@ -274,6 +302,7 @@ func (r *reporter) receiveData(ctx context.Context) error {
 		if err := environment.Memory.NewReservation().Resize(sizeBytes); err != nil {
 			return err
 		}
+		r.run.task.AddOverhead(time.Duration(header.Block.SizeBytes) * byteOverhead)
 		encoded, err := receiveBlock(r.stream, header.Block, func() { r.run.counters.Steps.Add(1) })
 		if err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/node/engine"
 	"lodestone.example/lodestone.git/internal/node/server/dataformat"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
@@ -23,7 +24,7 @@ func (x *statement) readStatement() (parsed sql.Statement, text string, err erro
 		return nil, "", errcode.New(errcode.NotImplemented, "multipart/form-data (external tables) is not supported")
 	}
 	if text != "" {
-		if parsed, _, _ = x.parseText(text); hasData(parsed) {
+		if parsed = x.parsePrefix(text); hasData(parsed) {
 			if err := sql.CheckDataBeforeStream(parsed.(*sql.Insert), text); err != nil {
 				return nil, "", err
 			}
@@ -51,7 +52,7 @@ func (x *statement) readStatement() (parsed sql.Statement, text string, err erro
 			break
 		}
 		// If data follows, the end of the prefix has cut neither the name of the format nor its line break.
-		if parsed, _, _ = x.parseText(text); hasData(parsed) && parsed.(*sql.Insert).DataOffset < len(text)-1 {
+		if parsed = x.parsePrefix(text); hasData(parsed) && parsed.(*sql.Insert).DataOffset < len(text)-1 {
 			return parsed, text, nil
 		}
 	}
@@ -65,11 +66,24 @@ func (x *statement) parseText(text string) (sql.Statement, string, error) {
 	if strings.TrimSpace(text) == "" {
 		return nil, "", errcode.New(errcode.SyntaxError, "empty query: send a statement in the body or in the URL parameter query")
 	}
+	if engine.IsQuery(text) {
+		x.releaseInput() // The query can wait for its start, and must not hold the memory of inserts meanwhile.
+		parsed, err := x.config.Engine.ParseQuery(x.request.Context(), &x.session, text)
+		return parsed, text, err
+	}
 	parsed, err := sql.ParseWithParameters(text, x.session.Parameters)
 	if err != nil {
 		return nil, "", err
 	}
 	return parsed, text, nil
+}
+
+// parsePrefix returns nil for a query, which is parsed only once, and for an invalid or incomplete statement.
+func (x *statement) parsePrefix(text string) (parsed sql.Statement) {
+	if !engine.IsQuery(text) {
+		parsed, _ = sql.ParseWithParameters(text, x.session.Parameters)
+	}
+	return parsed
 }
 
 // hasData reports whether parsed is an INSERT that is complete up to its data.

@@ -139,7 +139,13 @@ func (s *statement) run() (err error) {
 			return err
 		}
 	}
-	if parsed, err = sql.ParseWithParameters(s.query.text, session.Parameters); err != nil {
+	if engine.IsQuery(s.query.text) {
+		s.releaseAdmission() // The query can wait for its start, and must not hold the memory of inserts meanwhile.
+		parsed, err = s.server.config.Engine.ParseQuery(s.ctx, &session, s.query.text)
+	} else {
+		parsed, err = sql.ParseWithParameters(s.query.text, session.Parameters)
+	}
+	if err != nil {
 		return err
 	}
 	if s.settings, err = session.GetSettings(parsed); err != nil {

@@ -59,12 +59,12 @@ func (c *Counters) AddRows(rowCount, sizeBytes uint64) error {
 
 // Request describes a scan.
 type Request struct {
-	Snapshot  *part.Snapshot
-	Columns   []plan.SourceColumn
-	Filter    sql.Expression // Optional.
-	Output    []string       // Names among Columns.
-	Counters  *Counters
-	Scheduler *scheduler.Scheduler // Optional.
+	Snapshot *part.Snapshot
+	Columns  []plan.SourceColumn
+	Filter   sql.Expression // Optional.
+	Output   []string       // Names among Columns.
+	Counters *Counters
+	Task     *scheduler.Task // Optional. Its workers hold slots.
 	// IsStreamed says that the consumer can wait for a client or a peer, and so must run without a slot.
 	IsStreamed bool
 	// Steps, which must be row-local, are applied to the rows of a streamed scan before its worker releases the slot.
@@ -96,7 +96,6 @@ type scanner struct {
 	cutoff       *operator.Cutoff // Nil unless ORDER BY ... LIMIT sorts by one of Columns first.
 	cutoffColumn int
 	tasks        taskStack
-	cpuTask      *scheduler.Task // Nil if the scan needs no slots.
 
 	startMutex     sync.Mutex
 	startingWorker *worker // The one that creates its consumer. It holds startMutex.
@@ -171,7 +170,6 @@ func (s *scanner) applyStreamedSteps(environment *operator.Environment, source o
 				return consume
 			}
 			return func(block *column.Block) error {
-				s.cpuTask.DisableRefusal()
 				slot.Release()
 				if err := consume(block); err != nil {
 					return err
@@ -203,9 +201,6 @@ func (s *scanner) run(ctx context.Context, threadCount int, newConsumer func() o
 	s.tasks.initialize(tasks)
 	// A table of a few rows is read by one worker, which keeps its rows in order.
 	workerCount := int(min(uint64(threadCount), rowCount/part.MaximumGranuleRows+1))
-	if s.Scheduler != nil && rowCount >= part.MaximumGranuleRows { // A smaller scan costs about as much as its request.
-		s.cpuTask = s.Scheduler.NewScan()
-	}
 	if len(tasks) == 0 {
 		return ctx.Err()
 	}
@@ -232,8 +227,8 @@ func (s *scanner) run(ctx context.Context, threadCount int, newConsumer func() o
 // runTasks returns when the scan has ended, or with isDone false when it has run tasks for maximumDuration.
 func (w *worker) runTasks(ctx context.Context, maximumDuration time.Duration) (isDone bool, err error) {
 	defer w.slot.Release()
-	if w.ctx, w.granule.reader.Context = ctx, ctx; w.Scheduler != nil {
-		finish, err := w.Scheduler.RegisterWorker(ctx)
+	if w.ctx, w.granule.reader.Context = ctx, ctx; w.Task != nil {
+		finish, err := w.Task.RegisterWorker(ctx)
 		if err != nil {
 			return true, err
 		}

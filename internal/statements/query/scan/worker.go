@@ -56,8 +56,8 @@ func (w *worker) start(newConsumer func() operator.Consumer) {
 	w.granule = newGranuleReader(part.NewReader(w.Snapshot.Table, w.defaults), w.Columns, w.memory.NewReservation())
 	w.granule.reader.ReportFailedDefault = w.Snapshot.ReportFailedDefault
 	w.granule.reader.Reserve = func(sizeBytes int) error { return w.granule.reservation.Reserve(int(w.granule.readBytes) + sizeBytes) }
-	if w.releaseBuffers = w.granule.reader.BorrowBuffers(); w.cpuTask != nil {
-		w.slot = w.cpuTask.NewWorker()
+	if w.releaseBuffers = w.granule.reader.BorrowBuffers(); w.Task != nil {
+		w.slot = w.Task.NewWorker()
 	}
 }
 

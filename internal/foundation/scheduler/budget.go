@@ -1,0 +1,91 @@
+package scheduler
+
+import (
+	"math"
+	"time"
+)
+
+// The weights divide only slot time, and only among the classes that wait. But most of the cost of a small query is outside the slots,
+// and a backfill that waits for the network loses throughput to queries without ever waiting for a slot. So the starts of
+// queries are also limited by a token bucket of CPU time, which refills at a share of the cores.
+
+const (
+	// The share falls from 1 to backfillQueryShare as backfills rise to fullBackfillLoad of the slots.
+	backfillQueryShare, fullBackfillLoad = 0.2, 0.1
+	// Below minBackfillLoad the share is idleQueryShare. It exceeds 1, so that a high estimate of the costs leaves no core idle.
+	minBackfillLoad, idleQueryShare = 0.01, 2.0
+	// backfillPeriod is the time constant of the moving average of the backfills' slot time.
+	backfillPeriod = 2 * time.Second
+	// burstTimePerSlot is the capacity of the bucket.
+	burstTimePerSlot = 2 * time.Second
+	// maxCostPerSlot bounds the cost of one query, so that a long one does not delay the start of others. The weights govern the rest.
+	maxCostPerSlot = 50 * time.Millisecond
+	// Cores that other threads or processes saturate show as a late timer. Each query then also pays for wakeupsPerQuery times the
+	// lateness above toleratedWakeupDelay, as if it held a slot for that long.
+	toleratedWakeupDelay, wakeupsPerQuery = 2 * time.Millisecond, 16
+	// maxWakeupSample limits the effect of a pause of the process.
+	maxWakeupSample = 25 * time.Millisecond
+	// averageLength is the inverse of the weight of a sample in a moving average.
+	averageLength = 16
+)
+
+// budget is guarded by Scheduler.mutex.
+type budget struct {
+	slotCount    int
+	updateTime   time.Time
+	share        float64
+	debt         time.Duration // The tokens that the bucket lacks.
+	backfillTime time.Duration // Slot time of Bulk, which decays with backfillPeriod.
+	meanCost     time.Duration // Of a query.
+	wakeupDelay  time.Duration // A moving average.
+	overheadTime time.Duration // The sum of AddOverhead.
+}
+
+func (b *budget) refill(now time.Time) {
+	elapsed := now.Sub(b.updateTime)
+	if elapsed >= 0 && elapsed < time.Millisecond {
+		return
+	}
+	b.updateTime, elapsed = now, min(elapsed.Abs(), time.Hour)
+	b.debt = max(b.debt-time.Duration(float64(elapsed)*b.share*float64(b.slotCount)), 0)
+	b.backfillTime = time.Duration(float64(b.backfillTime) * math.Exp(-elapsed.Seconds()/backfillPeriod.Seconds()))
+	b.share = idleQueryShare
+	if load := b.backfillTime.Seconds() / backfillPeriod.Seconds() / float64(b.slotCount); load >= minBackfillLoad {
+		b.share = 1 - (1-backfillQueryShare)*min(load/fullBackfillLoad, 1)
+	}
+}
+
+func (b *budget) isExhausted() bool { return b.debt > burstTimePerSlot*time.Duration(b.slotCount) }
+
+// prepay charges the mean cost at the start. Otherwise all waiting queries would start before the first had used a slot.
+func (b *budget) prepay(query *queryState) {
+	query.prepaidCost = b.meanCost
+	b.debt += b.meanCost
+	b.charge(query, time.Duration(b.share*float64(wakeupsPerQuery*max(b.wakeupDelay-toleratedWakeupDelay, 0))))
+}
+
+func (b *budget) charge(query *queryState, cost time.Duration) {
+	cost = min(cost, max(time.Duration(max(b.share, 1)*float64(maxCostPerSlot)*float64(b.slotCount))-query.cost, 0))
+	paid := min(cost, query.prepaidCost)
+	query.cost, query.prepaidCost, b.debt = query.cost+cost, query.prepaidCost-paid, b.debt+cost-paid
+}
+
+func (b *budget) settle(query *queryState) {
+	b.debt, query.prepaidCost = max(b.debt-query.prepaidCost, 0), 0
+	b.meanCost += (query.cost - b.meanCost) / averageLength
+}
+
+func (b *budget) recordWakeupDelay(delay time.Duration) {
+	b.wakeupDelay += (min(max(delay, 0), maxWakeupSample) - b.wakeupDelay) / averageLength
+}
+
+// AddOverhead charges a query for CPU time that it uses outside the slots, such as that of its messages.
+func (t *Task) AddOverhead(cost time.Duration) {
+	if t.query != nil {
+		s := t.scheduler
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.budget.overheadTime += cost
+		s.budget.charge(t.query, cost)
+	}
+}

@@ -1,0 +1,140 @@
+package scheduler
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+)
+
+// A query waits in one queue before it costs anything, and is never refused once it has left that. It leaves while few others
+// compete for the slots, and while queries are within their budget (budget.go). So under overload the wait is in this queue,
+// where its length decides the refusals (overload.go), and not in the kernel, where inserts and heartbeats would share it.
+
+const (
+	// No query starts while max(minActiveQueries, activeQueriesPerSlot * slotCount) are active.
+	minActiveQueries, activeQueriesPerSlot = 16, 4
+	// A query is active while it waits for a slot, and for inactivityTimeout after its start or its last use of one.
+	inactivityTimeout = 50 * time.Millisecond
+	// A query that has used longQueryTime is not counted, so that long queries slow the others but refuse none.
+	longQueryTime = 5 * time.Second
+	// startTimeout bounds the wait in the queue.
+	startTimeout = 30 * time.Second
+)
+
+// ErrOverloaded is the refusal of a query. Another replica must not be asked in its place.
+var ErrOverloaded = errcode.New(errcode.TooManySimultaneousQueries, "query refused: the cluster receives more queries than it can answer; retry later")
+
+// queryQueue is guarded by Scheduler.mutex.
+type queryQueue struct {
+	waiting       []*Task // Sorted by arrivalTime.
+	started       []*Task // Until Finish.
+	startedCount  int64
+	lastStartTime time.Time
+}
+
+// queryState is the part of a Task that only a query has.
+type queryState struct {
+	arrivalTime, lastActiveTime time.Time
+	started                     chan struct{} // Closed at the start.
+	isFinished                  bool
+	// cost is what the budget has been charged, apart from prepaidCost.
+	cost, prepaidCost time.Duration
+}
+
+// NewQuery returns the task of all work of this node for one query, which reached its coordinator at arrivalTime. Older queries
+// start first, so all shards run them in the same order. The caller must call Finish.
+func (s *Scheduler) NewQuery(arrivalTime time.Time) *Task {
+	return &Task{scheduler: s, class: ShortQuery, query: &queryState{arrivalTime: arrivalTime}}
+}
+
+// NewStatement is NewQuery on the coordinator. It precedes the fragments of other coordinators. Otherwise the backlog of each shard would
+// be spread over the queues of all coordinators, and none would see its length.
+func (s *Scheduler) NewStatement(arrivalTime time.Time) *Task {
+	return s.NewQuery(arrivalTime.Add(-time.Hour))
+}
+
+// WaitForStart returns when the query may begin its work. It calls onWait first if it has to wait. It fails with ErrOverloaded after
+// startTimeout. It does nothing after its first success, or for a task that is not from NewQuery.
+func (t *Task) WaitForStart(ctx context.Context, onWait func()) error {
+	if t.query == nil {
+		return nil
+	}
+	started := t.enqueue()
+	select {
+	case <-started:
+		return nil
+	default:
+		onWait()
+	}
+	select {
+	case <-started:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(startTimeout):
+		return ErrOverloaded
+	}
+}
+
+func (t *Task) enqueue() (started <-chan struct{}) {
+	s, q := t.scheduler, &t.scheduler.queries
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if t.query.started == nil && !t.query.isFinished {
+		now := time.Now()
+		if t.query.started = make(chan struct{}); len(q.waiting) == 0 {
+			s.overload.recordFirstWaiter(now)
+		}
+		index := sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].query.arrivalTime.After(t.query.arrivalTime) })
+		q.waiting = slices.Insert(q.waiting, index, t)
+		s.dispatch(now)
+	}
+	return t.query.started
+}
+
+// Finish ends a task of NewQuery. Its workers can outlive it. It does nothing for any other task.
+func (t *Task) Finish() {
+	if t.query == nil {
+		return
+	}
+	s, q := t.scheduler, &t.scheduler.queries
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	t.query.isFinished = true
+	if index := slices.Index(q.started, t); index >= 0 {
+		q.started = slices.Delete(q.started, index, index+1)
+		s.budget.settle(t.query)
+		s.dispatch(time.Now())
+	} else if t.query.started != nil {
+		q.waiting = deleteFirst(q.waiting, t)
+	}
+}
+
+// startQueries starts as many of the waiting queries as the limits allow.
+func (s *Scheduler) startQueries(now time.Time) {
+	q := &s.queries
+	if len(q.waiting) > 0 && !s.budget.isExhausted() {
+		for freeCount := s.countFreeQuerySlots(now); freeCount > 0 && len(q.waiting) > 0 && !s.budget.isExhausted(); freeCount-- {
+			t := q.waiting[0]
+			q.waiting, q.started = slices.Delete(q.waiting, 0, 1), append(q.started, t)
+			q.startedCount, q.lastStartTime, t.query.lastActiveTime = q.startedCount+1, now, now
+			s.budget.prepay(t.query)
+			s.overload.recordStart(now, len(q.waiting) > 0)
+			close(t.query.started)
+		}
+	}
+	s.overload.update(now, len(q.waiting))
+}
+
+func (s *Scheduler) countFreeQuerySlots(now time.Time) int {
+	freeCount := max(minActiveQueries, activeQueriesPerSlot*s.slotCount)
+	for _, t := range s.queries.started {
+		if t.usedTime < longQueryTime && (t.waitingCount > 0 || now.Sub(t.query.lastActiveTime) < inactivityTimeout) {
+			freeCount--
+		}
+	}
+	return freeCount
+}

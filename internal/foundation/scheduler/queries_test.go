@@ -1,0 +1,120 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+// runQuery waits for its start and for the confirmation of its snapshot, and then holds a slot for slotTime.
+func runQuery(ctx context.Context, s *Scheduler, arrivalTime time.Time, slotTime, overhead time.Duration) error {
+	task := s.NewQuery(arrivalTime)
+	defer task.Finish()
+	if err := task.WaitForStart(ctx, func() {}); err != nil {
+		return err
+	}
+	task.AddOverhead(overhead)
+	time.Sleep(3 * time.Millisecond)
+	worker := task.NewWorker()
+	defer worker.Release()
+	for ; slotTime > 0; slotTime -= timeSlice {
+		if err := worker.Acquire(ctx); err != nil {
+			return err
+		}
+		time.Sleep(min(slotTime, timeSlice))
+	}
+	return nil
+}
+
+// startLongQueries runs queryCount queries until the test ends.
+func startLongQueries(t *testing.T, s *Scheduler, queryCount int, interval time.Duration) {
+	var queries sync.WaitGroup
+	t.Cleanup(queries.Wait)
+	for range queryCount {
+		queries.Go(func() {
+			if err := runQuery(t.Context(), s, time.Now(), time.Hour, 0); !errors.Is(err, context.Canceled) {
+				t.Errorf("a long query ended with error %v, expected %v", err, context.Canceled)
+			}
+		})
+		time.Sleep(interval)
+	}
+}
+
+func TestLookupPassesLongAndBlockedQueries(t *testing.T) {
+	for queryCount, interval := range map[int]time.Duration{minActiveQueries / 2: 100 * time.Millisecond, minActiveQueries + 4: 10 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			s := New(1)
+			for range 2 * minActiveQueries { // These never release their slots.
+				task := s.NewQuery(time.Now())
+				require.NoError(t, task.WaitForStart(t.Context(), func() {}))
+				require.NoError(t, task.NewWorker().Acquire(t.Context()))
+			}
+			time.Sleep(time.Second)
+			startLongQueries(t, s, queryCount, interval)
+			startTime := time.Now()
+			if err := runQuery(t.Context(), s, startTime, 5*time.Millisecond, 0); err != nil || time.Since(startTime) > 50*time.Millisecond {
+				t.Errorf("the lookup beside %d long queries ended after %v with error %v", queryCount, time.Since(startTime), err)
+			}
+		})
+	}
+}
+
+func TestQueriesStartByArrivalOrTimeOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(1)
+		s.budget.refill(time.Now())
+		s.budget.debt = burstTimePerSlot + time.Duration(idleQueryShare*float64(startTimeout+time.Second))
+		if err := runQuery(t.Context(), s, time.Now(), 0, 0); !errors.Is(err, ErrOverloaded) {
+			t.Fatalf("error %v, expected %v", err, ErrOverloaded)
+		}
+		s.budget.meanCost = time.Second // So the starts are apart.
+		var queries sync.WaitGroup
+		order := make(chan int, 3)
+		for _, age := range []int{2, 3, 1} {
+			queries.Go(func() {
+				if s.NewQuery(time.Now().Add(-time.Duration(age)*time.Second)).WaitForStart(t.Context(), func() {}) == nil {
+					order <- age
+				}
+			})
+		}
+		queries.Wait()
+		if actual := []int{<-order, <-order, <-order}; !slices.Equal(actual, []int{3, 2, 1}) || len(s.queries.waiting) != 0 {
+			t.Errorf("started the ages %v and left %d waiting, expected the oldest first and none", actual, len(s.queries.waiting))
+		}
+	})
+}
+
+func TestComputingWorkerKeepsItsSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(1)
+		worker := s.NewQuery(time.Now()).NewComputingWorker()
+		require.NoError(t, worker.Acquire(t.Context()))
+		time.Sleep(time.Second)
+		if load := s.GetLoad(LongQuery); load.RunningCount != 1 {
+			t.Errorf("load %+v, expected a running worker", load)
+		}
+		worker.Release()
+	})
+}
+
+// Other processes saturate the cores, so queries that hold a slot only briefly must still start slowly.
+func TestLateTimerSlowsStarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, startCount := New(2), 0
+		for endTime := time.Now().Add(20 * time.Second); time.Now().Before(endTime); startCount++ {
+			s.mutex.Lock()
+			s.budget.recordWakeupDelay(time.Second)
+			s.mutex.Unlock()
+			require.NoError(t, runQuery(t.Context(), s, time.Now(), time.Millisecond, 0))
+		}
+		if startCount < 200 || startCount > 1000 {
+			t.Errorf("%d queries have started, expected about 500 in place of 5,000", startCount)
+		}
+	})
+}

@@ -1,0 +1,272 @@
+package query
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+)
+
+// This file refuses queries under overload. Only the coordinator does so, before the fan-out: it compares the priority of the query
+// with the highest threshold (see package scheduler) of the nodes that run its fragments. The last report of a fragment has that
+// threshold, but a coordinator that refuses most queries gets few reports. So the node with the highest one also announces it.
+// A replica refuses only if its queue shows that coordinators ignore it, and all replicas then refuse the same priorities.
+
+const (
+	// A node checks at announcementInterval whether its threshold has changed by announcementStep, and repeats it at renewalInterval.
+	announcementInterval, renewalInterval = 100 * time.Millisecond, 500 * time.Millisecond
+	announcementStep                      = 0.4
+	// thresholdLifetime is how long the threshold of another node applies.
+	thresholdLifetime = 2 * renewalInterval
+	// subscriptionLifetime is how long a coordinator gets announcements after its last fragment.
+	subscriptionLifetime = time.Minute
+)
+
+// These estimate the CPU time outside the slots: encoding, TLS, system calls and the kernel's network stack.
+const (
+	statementOverhead = 200 * time.Microsecond // On the coordinator, for the client.
+	attemptOverhead   = 300 * time.Microsecond // On the coordinator, for each other node.
+	fragmentOverhead  = 500 * time.Microsecond // On the replica.
+	byteOverhead      = 8 * time.Nanosecond    // On each side.
+)
+
+var thresholdMethod = peer.NewMethod[announcement, struct{}]("query.threshold")
+
+func init() {
+	for _, stage := range []string{"parse", "plan", "fragment", "timeout"} {
+		refusedMetric.WithLabelValues(stage)
+	}
+}
+
+var (
+	admittedMetric = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "lodestone_admitted_queries_total", Help: "Queries of this node whose priority has reached the threshold.",
+	})
+	refusedMetric = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "lodestone_refused_queries_total", Help: "Queries and fragments that this node has refused for overload, by the stage.",
+	}, []string{"stage"})
+	announcementsMetric = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "lodestone_threshold_announcements_total", Help: "Calls in which this node has sent its threshold to a coordinator.",
+	})
+)
+
+type announcement struct {
+	NodeName  string
+	Threshold float64
+}
+
+// Admission is the standing of a statement under overload. With its zero value, the executor draws a priority.
+type Admission struct {
+	Priority    float64
+	arrivalTime time.Time
+	isAdmitted  bool
+}
+
+func drawAdmission() Admission {
+	return Admission{Priority: rand.ExpFloat64(), arrivalTime: time.Now()}
+}
+
+// thresholdExchange is safe for concurrent use.
+type thresholdExchange struct {
+	mutex sync.Mutex
+	// highest is the threshold of another node that applies, since receiveTime.
+	highest      announcement
+	receiveTime  time.Time
+	subscribers  map[string]time.Time // The time of the last fragment of each coordinator.
+	isAnnouncing bool
+}
+
+func (x *thresholdExchange) record(received announcement) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if received.NodeName == x.highest.NodeName || received.Threshold > x.highest.Threshold || time.Since(x.receiveTime) >= thresholdLifetime {
+		x.highest, x.receiveTime = received, time.Now()
+	}
+}
+
+func (x *thresholdExchange) getHighest() float64 {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if time.Since(x.receiveTime) >= thresholdLifetime {
+		return 0
+	}
+	return x.highest.Threshold
+}
+
+func (x *thresholdExchange) listSubscribers() (nodeNames []string) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for nodeName, fragmentTime := range x.subscribers {
+		if time.Since(fragmentTime) < subscriptionLifetime {
+			nodeNames = append(nodeNames, nodeName)
+		}
+	}
+	return nodeNames
+}
+
+// GetThreshold returns the least priority that a query of this node needs. The share of admitted queries is exp(-threshold).
+func (e *Executor) GetThreshold() float64 {
+	own, _ := e.scheduler.GetThreshold()
+	return max(own, e.thresholds.getHighest())
+}
+
+// admit compares the priority of a statement with the threshold, once.
+func (e *Executor) admit(admission *Admission, stage string) error {
+	if admission.isAdmitted {
+		return nil
+	}
+	if admission.Priority < e.GetThreshold() {
+		refusedMetric.WithLabelValues(stage).Inc()
+		return scheduler.ErrOverloaded
+	}
+	admittedMetric.Inc()
+	admission.isAdmitted = true
+	return nil
+}
+
+// AdmitAndParse is for a query whose text is too long to be parsed before its admission. It calls parse in a slot, unless it refuses the
+// query. The Request must have the result.
+func (e *Executor) AdmitAndParse(ctx context.Context, parse func() error) (admission Admission, err error) {
+	admission = drawAdmission()
+	if err := e.admit(&admission, "parse"); err != nil {
+		return Admission{}, err
+	}
+	task := e.scheduler.NewStatement(admission.arrivalTime)
+	defer task.Finish()
+	if err := e.waitForStart(ctx, task, func() {}); err != nil {
+		return Admission{}, err
+	}
+	worker := task.NewComputingWorker()
+	defer worker.Release()
+	if err := worker.Acquire(ctx); err != nil {
+		return Admission{}, err
+	}
+	return admission, parse()
+}
+
+// newTask returns the task of this node's work for s. The caller must call Finish.
+func (e *Executor) newTask(s *session) *scheduler.Task {
+	if s.IsForWrite {
+		return e.scheduler.NewTask(scheduler.WriteQuery, time.Time{})
+	}
+	if s.Coordinator == e.node.Name {
+		return e.scheduler.NewStatement(s.Admission.arrivalTime)
+	}
+	return e.scheduler.NewQuery(s.Admission.arrivalTime)
+}
+
+func (e *Executor) waitForStart(ctx context.Context, task *scheduler.Task, onWait func()) error {
+	err := task.WaitForStart(ctx, func() { onWait(); e.startAnnouncements() })
+	if err != nil && ctx.Err() == nil {
+		refusedMetric.WithLabelValues("timeout").Inc()
+	}
+	return err
+}
+
+// startPlanning admits the statement, waits for its start and takes a slot. It precedes most of the planning, and is not called for system tables.
+func (x *execution) startPlanning(ctx context.Context) error {
+	if x.planner == nil {
+		if err := x.admit(x.admission, "plan"); err != nil {
+			return err
+		}
+		if err := x.waitForStart(ctx, x.task, func() {}); err != nil {
+			return err
+		}
+		x.task.AddOverhead(statementOverhead)
+		x.planner = x.task.NewComputingWorker()
+	}
+	return x.planner.Acquire(ctx)
+}
+
+// runWithoutSlot calls run, which can wait, during the planning.
+func (x *execution) runWithoutSlot(ctx context.Context, run func() error) error {
+	x.planner.Release()
+	if err := run(); err != nil {
+		return err
+	}
+	return x.planner.Acquire(ctx)
+}
+
+// admitFragment subscribes the coordinator of f, and refuses f if that has not applied this node's threshold.
+func (e *Executor) admitFragment(f *fragment) error {
+	f.Session.Admission.arrivalTime = time.Now().Add(-f.Age)
+	if f.Source.Table == nil || f.Session.IsForWrite {
+		return nil
+	}
+	threshold, isSevere := e.scheduler.GetThreshold()
+	if coordinator := f.Session.Coordinator; coordinator == "" { // 81409328 knows no threshold. Its statements need one priority too.
+		f.Session.Admission.Priority, isSevere = rand.New(rand.NewPCG(uint64(f.Session.Now.UnixNano()), 0)).ExpFloat64(), true
+	} else if coordinator != e.node.Name {
+		e.thresholds.mutex.Lock()
+		e.thresholds.subscribers[coordinator] = time.Now()
+		e.thresholds.mutex.Unlock()
+	}
+	if isSevere && f.Exchange == nil && f.Session.Admission.Priority < threshold {
+		refusedMetric.WithLabelValues("fragment").Inc()
+		return scheduler.ErrOverloaded
+	}
+	return nil
+}
+
+// startAnnouncements is called whenever a query has to wait.
+func (e *Executor) startAnnouncements() {
+	x := &e.thresholds
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if threshold, _ := e.scheduler.GetThreshold(); threshold > 0 && !x.isAnnouncing {
+		x.isAnnouncing = true
+		go e.runAnnouncements()
+	}
+}
+
+// runAnnouncements returns when it has withdrawn the threshold.
+func (e *Executor) runAnnouncements() {
+	x := &e.thresholds
+	var announced float64
+	var announceTime time.Time
+	for {
+		threshold, _ := e.scheduler.GetThreshold()
+		if time.Since(announceTime) >= thresholdLifetime {
+			announced = 0
+		}
+		// Under an even overload, all nodes would otherwise call all others.
+		other := x.getHighest()
+		isHighest := announced > other || threshold > 0 && (other == 0 || threshold > other+announcementStep)
+		if isHighest && (threshold == 0 || math.Abs(threshold-announced) >= announcementStep || time.Since(announceTime) >= renewalInterval) {
+			announced, announceTime = threshold, time.Now()
+			e.announce(threshold)
+		}
+		if threshold == 0 {
+			x.mutex.Lock()
+			defer x.mutex.Unlock()
+			x.isAnnouncing = false
+			return
+		}
+		wait.Sleep(context.Background(), announcementInterval)
+	}
+}
+
+func (e *Executor) announce(threshold float64) {
+	for _, nodeName := range e.thresholds.listSubscribers() {
+		announcementsMetric.Inc()
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), e.timing.heartbeatTimeout)
+			defer cancel()
+			// The next announcement or report replaces a lost one.
+			_, _ = thresholdMethod.Call(ctx, e.config.PeerClient, nodeName, &announcement{NodeName: e.node.Name, Threshold: threshold})
+		}()
+	}
+}
+
+func (e *Executor) serveThreshold(_ context.Context, received *announcement) (*struct{}, error) {
+	e.thresholds.record(*received)
+	return &struct{}{}, nil
+}
