@@ -19,6 +19,6 @@ That exception is this narrow because a row can also move from a failed view to 
 
 **Cost.** One or two more lookups in such a retry; not measured. After any change of those views, a half-saved insert cannot be completed, and a retry that `ADD COLUMN` has given other values is refused.
 
-**Limit.** A retry that is queued past a home that does not answer cannot be checked. See also [WRONG-571](WRONG-571.md).
+[WRONG-571](WRONG-571.md) extends this to dropped views and to the insert queue.
 
 **Test.** `TestNullTableHasOrdinaryIdentity/moved` and `/siblings`.

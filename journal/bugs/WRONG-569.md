@@ -8,9 +8,12 @@
 
 **Fix.** It also requires the deletes that the target's restore has applied, and those of the backed-up table before the backup.
 
-**What remains.** The latter are unknown once the backed-up table is dropped. A backup has the version of its last delete, but that can be an expiry, which no restore applies: requiring it would refuse the copies of each table with a TTL for good.
-A backup needs to record the version of its last `DELETE`.
+**Second fix.** The latter were unknown once the backed-up table was dropped, or in another cluster. The check now also reads the catalog's record of dropped tables.
+A backup stores the version of the last `DELETE`, and a restored table keeps that of each earlier table of its lineage. The version that a backup already had can be that of an expiry,
+which no restore applies: requiring it would refuse the copies of each table with a TTL for good. A list of all versions would make the definition grow with each `DELETE`.
+
+**What remains.** A backup from before cluster format version 5 lacks that version, so another cluster cannot check the deletes before it.
 
 **Cost.** A copy that descends through the backup of a third table can be refused although it lacks the rows, because `Restored` names only one ancestor. That already held for the target's own deletes.
 
-**Tests.** `TestStatementsOnThreeShards/inherited`, `TestExpectedFailureOlderCopyReturnsRowsDeletedBeforeBackup`.
+**Tests.** `TestStatementsOnThreeShards/inherited`, `TestDeleteRecordsOfThreeClusters/dropped`.

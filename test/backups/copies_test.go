@@ -49,6 +49,41 @@ func testCopiesDoNotReturnDeletedRows(f *fixture) {
 	f.requireResult("SELECT count() FROM copies.t WHERE id = 2 SETTINGS select_sequential_consistency = 1", "0")
 }
 
+// WRONG-511: the copy has passed its checks, and waits for its shard. Its node is paused while that shard restarts and logs the DELETE.
+func TestDeleteBeforeAdmissionRefusesCopy(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 2, "")
+	f.runStatements("CREATE TABLE t "+eventColumns, "INSERT INTO t SETTINGS insert_shard_id = 1 VALUES (1, 1, 'erased'), (1, 2, 'kept')",
+		"BACKUP TABLE t TO File('b')", "RESTORE TABLE t AS lost FROM File('b')")
+	f.node.WaitForResult(t, "SELECT count() FROM lost SETTINGS read_scope = 'replica'", "2")
+	for _, node := range f.ListReplicas(2) {
+		require.NoError(t, node.Pause())
+	}
+	copyResult := make(chan error, 1)
+	go func() {
+		// insert_view_mode keeps so small an insert from being forwarded, after which it would follow no DDL.
+		_, err := f.node.Execute(t, client.Request{
+			Query: "INSERT INTO t SETTINGS insert_shard_id = 2, insert_view_mode = 'skip' SELECT * FROM lost SETTINGS read_scope = 'replica'",
+		})
+		copyResult <- err
+	}()
+	clustertest.WaitUntil(t, "the copy has read its rows", func() error {
+		if count := f.runQuery("SELECT count() FROM system.processes WHERE startsWith(query, 'INSERT INTO t') AND read_rows = 2"); count == "0" && len(copyResult) == 0 {
+			return fmt.Errorf("%s such processes", count)
+		}
+		return nil
+	})
+	require.NoError(t, f.node.Pause())
+	clustertest.KillNodes(f.ListReplicas(2)...)
+	clustertest.StartNodes(t, f.ListReplicas(2)...)
+	f.Nodes[1].MustExecuteWithRetries(t, client.Request{Query: "DELETE FROM t WHERE id = 1 SETTINGS lightweight_deletes_sync = 0"})
+	require.NoError(t, f.node.Resume())
+	if err := <-copyResult; err != nil && !errcode.IsRetryable(err) {
+		require.Contains(t, err.Error(), "restore it again")
+	}
+	f.requireResult("SELECT count() FROM t WHERE id = 1 SETTINGS select_sequential_consistency = 1", "0")
+}
+
 // createOlderCopy leaves the table early of database, which was restored before a DELETE of its table t. The backups have the name of
 // database, and the suffix -before or -after.
 func (f *fixture) createOlderCopy(database string) {
@@ -75,12 +110,22 @@ func testCopiesIntoRestoredTable(f *fixture) {
 	}
 }
 
-// It is correct that the copy is refused.
-func TestExpectedFailureOlderCopyReturnsRowsDeletedBeforeBackup(t *testing.T) {
-	t.Parallel()
-	startFixture(t, 1, "").runSubtest("dropped", func(f *fixture) {
-		f.createOlderCopy("dropped")
-		f.runStatements("DROP TABLE dropped.t", "RESTORE TABLE dropped.t FROM File('dropped-after')", "INSERT INTO dropped.t SELECT * FROM dropped.early")
-		f.requireResult("SELECT count() FROM dropped.t WHERE id = 1 SETTINGS select_sequential_consistency = 1", "1")
-	})
+// WRONG-569. The second cluster has never had the table with the DELETE.
+func testCopiesAfterDropOfBackedUpTable(origin, second, _ *fixture, _ string) {
+	const copyRows = "INSERT INTO dropped.t SELECT * FROM dropped.early"
+	origin.createOlderCopy("dropped")
+	origin.runStatements("DROP TABLE dropped.t")
+	second.runStatements("RESTORE TABLE dropped.t AS dropped.early FROM File('dropped-before') SETTINGS allow_deleted_rows = 1")
+	for _, f := range []*fixture{origin, second} {
+		f.runStatements("RESTORE TABLE dropped.t FROM File('dropped-after')")
+		f.requireError(copyRows, errcode.BadArguments, "restore it again")
+	}
+
+	// The knowledge passes through a further backup, and both kinds of copy that lack the row are accepted.
+	second.runStatements("BACKUP TABLE dropped.t TO File('dropped-again')", "DROP TABLE dropped.t", "RESTORE TABLE dropped.t FROM File('dropped-again')")
+	second.requireError(copyRows, errcode.BadArguments, "restore it again")
+	for _, name := range []string{"dropped-before", "dropped-again"} {
+		second.runStatements("DROP TABLE dropped.early", "RESTORE TABLE dropped.t AS dropped.early FROM File('"+name+"')", "ALTER TABLE dropped.t REPLACE PARTITION 1 FROM dropped.early")
+		second.requireResult("SELECT count() FROM dropped.t", "29")
+	}
 }

@@ -68,7 +68,7 @@ func TestDeleteRecordsOfThreeClusters(t *testing.T) {
 	third := startFixture(t, 1, origin.directory, offsite)
 	for name, test := range map[string]func(origin, second, third *fixture, offsiteDirectory string){
 		"histories": testDeletesOfOtherClusters, "ends": testLostLastRecords, "destinations": testLaterDestination, "mounts": testUnmountedDestination,
-		"copied": testRecordCopiedAfterBackup,
+		"copied": testRecordCopiedAfterBackup, "dropped": testCopiesAfterDropOfBackedUpTable,
 	} {
 		origin.runSubtest(name, func(f *fixture) { test(f, second.forTest(f.t), third.forTest(f.t), offsite.Directory) })
 	}

@@ -7,6 +7,8 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/identity"
 )
 
 func TestViewsOfNullTableAreQueued(t *testing.T) {
@@ -33,4 +35,29 @@ func TestViewsOfNullTableAreQueued(t *testing.T) {
 	f.startNodes(f.home...)
 	sendBatches()
 	f.requireResult("SELECT count(), (SELECT count() FROM odd) FROM events", fmt.Sprintf("%d\t%d", batchCount, batchCount/2))
+}
+
+// WRONG-571: only the shard with the token of the other view knows that the target has the row.
+func TestRowThatMovedBetweenViewsIsNotQueuedAgain(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.query("CREATE TABLE input AS events ENGINE = Null")
+	f.query("CREATE MATERIALIZED VIEW low TO events AS SELECT batch, id FROM input WHERE id < 5")
+	f.query("CREATE MATERIALIZED VIEW high TO events AS SELECT batch, id FROM input WHERE id >= 5")
+	request := client.Request{Query: "INSERT INTO input FORMAT TSV", Data: []byte("batch\t7\n")}
+	getShard := func(label string) int {
+		return identity.SelectShard(identity.MakeTokenID(schema.ViewScope{Label: label}.MakeToken(request.Token)), shardCount)
+	}
+	for number := 0; number == 0 || getShard("default.high") != homeShard || getShard("default.low") == homeShard; number++ {
+		request.Token = fmt.Sprint(number)
+	}
+	f.node.MustExecuteWithRetries(t, request)
+	f.query("ALTER TABLE high MODIFY QUERY SELECT batch, id FROM input WHERE id >= 10")
+	f.query("ALTER TABLE low MODIFY QUERY SELECT batch, id FROM input WHERE id < 10")
+	f.killHome()
+	if _, err := f.node.Execute(t, request); !errcode.IsRetryable(err) {
+		t.Errorf("error %v while the shard with the saved token is down, expected a retryable one", err)
+	}
+	f.startNodes(f.home...)
+	f.requireError(request, errcode.IncorrectData, "have changed since")
+	f.requireResult("SELECT count() FROM events", "1")
 }

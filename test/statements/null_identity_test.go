@@ -52,7 +52,7 @@ func TestNullTableHasOrdinaryIdentity(t *testing.T) {
 		"maps": testRetryWithOtherMapOrder, "added": testRetryAfterAddColumn, "misaligned": testMisalignedRetryCompletesNothing,
 		"modified": testRetryAfterModifyQuery, "renamed": testRetryAfterViewsAreCreatedAgain, "streams": testStreamsOfNullTables,
 		"moved": testRetryAfterRowMovesToOtherView, "siblings": testRetryOfSiblingViewsAfterAddColumn, "reused": testViewNameIsReusedForOtherNullTable,
-		"defaults": testRetryAfterDefaultMovesRow,
+		"defaults": testRetryAfterDefaultMovesRow, "dropped": testRetryAfterSiblingViewIsDropped,
 	} {
 		t.Run(database, func(t *testing.T) {
 			f := nullFixture{t, node, database}
@@ -260,13 +260,26 @@ func testViewNameIsReusedForOtherNullTable(f nullFixture) {
 	f.requireResult("SELECT source FROM $.events ORDER BY source", "clicks, shows")
 }
 
-// WRONG-571: no lookup finds the token of a dropped view that no other has replaced.
-func TestExpectedFailureRetryDoublesRowOfDroppedView(t *testing.T) {
-	t.Parallel()
-	f := nullFixture{t, clustertest.Start(t, localcluster.Options{}).Nodes[0], "default"}
+// WRONG-571. A dropped partition stands for a view whose commit has failed.
+func testRetryAfterSiblingViewIsDropped(f nullFixture) {
+	const changedText = "have changed since"
 	f.createSiblingViews()
-	f.requireInsert("$.input", "CSV", "batch", "7\n")
-	f.runStatements("DROP VIEW $.high", "ALTER TABLE $.low MODIFY QUERY SELECT id FROM $.input")
-	f.requireInsert("$.input", "CSV", "batch", "7\n")
-	f.requireResult("SELECT id FROM $.events", "7, 7")
+	batches := map[string]string{"moved": "7\n", "complete": "1\n9\n", "unmoved": "3\n", "incomplete": "2\n6\n"}
+	for token, data := range batches {
+		f.requireInsert("$.input", "CSV", token, data)
+	}
+	f.runStatements("ALTER TABLE $.events DROP PARTITION 6", "DROP VIEW $.high", "ALTER TABLE $.low MODIFY QUERY SELECT id FROM $.input")
+	batches["later"] = "4\n8\n"
+	for _, token := range []string{"moved", "incomplete"} {
+		f.requireRefusal("$.input", "CSV", token, batches[token], changedText)
+	}
+	for _, token := range []string{"complete", "unmoved", "later", "later"} {
+		f.requireInsert("$.input", "CSV", token, batches[token])
+	}
+
+	// A Null table that replaces a dropped one has the tokens of its dropped views too.
+	f.runStatements("DROP VIEW $.low", "DROP TABLE $.input", "CREATE TABLE $.successor (id UInt8) ENGINE = Null",
+		"CREATE MATERIALIZED VIEW $.low TO $.events AS SELECT id FROM $.successor")
+	f.requireRefusal("$.successor", "CSV", "moved", batches["moved"], changedText)
+	f.requireResult("SELECT id FROM $.events ORDER BY id", "1, 2, 3, 4, 7, 8, 9")
 }

@@ -1,6 +1,9 @@
 package schema
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // Restored is the origin of a table that RESTORE has created. It needs cluster format version 4.
 type Restored struct {
@@ -13,6 +16,8 @@ type Restored struct {
 	// Deletes has the DELETE statements that have followed the backup.
 	Deletes     []RestoredDeletes   `json:"deletes,omitempty"`
 	DeleteState RestoredDeleteState `json:"delete_state,omitempty"`
+	// EarlierDeletes has, by the UUID of each table of the lineage, the version of the last DELETE whose rows the backup lacked.
+	EarlierDeletes map[string]uint64 `json:"earlier_deletes,omitempty"`
 }
 
 // RestoredDeletes names the records of the deletes of one table and cluster. Their conditions stay in the backup destination.
@@ -53,10 +58,28 @@ func (t *Table) EnforcesRestoredDeletes() bool {
 // HasApplied reports whether the backup or the restore has applied the delete at version of the table with tableUUID.
 // Version orders only the deletes of the backed-up table, because each restored table counts on from its own backup.
 func (r *Restored) HasApplied(tableUUID string, version uint64) bool {
-	if version <= r.Version && (r.SourceUUID == tableUUID || r.SourceUUID == "") {
+	if version <= r.Version && (r.SourceUUID == tableUUID || r.SourceUUID == "") || version == r.EarlierDeletes[tableUUID] {
 		return true
 	}
 	return slices.ContainsFunc(r.Deletes, func(d RestoredDeletes) bool { return d.TableUUID == tableUUID && slices.Contains(d.Versions, version) })
+}
+
+// MapLastDeletes returns the Restored.EarlierDeletes for a backup of t. lastVersion is that of its own last DELETE, or 0.
+func (t *Table) MapLastDeletes(lastVersion uint64) map[string]uint64 {
+	versions := map[string]uint64{}
+	if t.Restored != nil {
+		maps.Copy(versions, t.Restored.EarlierDeletes)
+		for _, d := range t.Restored.Deletes {
+			versions[d.TableUUID] = slices.Max(append([]uint64{versions[d.TableUUID]}, d.Versions...))
+		}
+	}
+	if lastVersion != 0 {
+		versions[t.UUID] = lastVersion
+	}
+	if len(versions) == 0 {
+		return nil
+	}
+	return versions
 }
 
 // GetLineageUUID returns the UUID that the table shares with all tables that are restored from it.

@@ -126,7 +126,7 @@ func (x *execution) insertSelect(ctx context.Context, statement *sql.Insert) err
 		insert.ReportSourceFailure(ctx, err)
 		return err
 	}
-	if err := x.checkLaterDeletes(ctx, statement, copies); err != nil {
+	if err := x.checkLaterDeletes(ctx, insert, copies); err != nil {
 		return err
 	}
 	saved, err := insert.Commit(ctx)

@@ -12,6 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/layout"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+	"lodestone.example/lodestone.git/internal/statements/ingest"
 )
 
 // checkCopy takes an INSERT ... SELECT whose query is planned. If that returns the table's own rows to it, from a restored copy or from
@@ -50,20 +51,24 @@ func isRestoredCopy(source, target *schema.Table) bool {
 	return source.UUID != target.UUID && source.Restored != nil && source.GetLineageUUID() == target.GetLineageUUID()
 }
 
-// checkLaterDeletes precedes the commit of an insert that has read copies. A DELETE spares an insert that is still reading its rows.
-func (x *execution) checkLaterDeletes(ctx context.Context, statement *sql.Insert, copies []*schema.Table) error {
+// checkLaterDeletes precedes the commit of an insert that has read copies. A DELETE spares an insert that its shard has not admitted yet,
+// so the check is repeated for each version of the table under which that can happen.
+func (x *execution) checkLaterDeletes(ctx context.Context, insert *ingest.Insert, copies []*schema.Table) error {
 	if copies == nil {
 		return nil
 	}
 	if err := x.confirmCatalog(ctx); err != nil {
 		return err
 	}
-	state := x.config.Catalog.GetState()
-	target, err := state.Resolve(x.qualify(statement.Table))
-	for index := 0; index < len(copies) && err == nil; index++ {
-		err = x.checkCopiedDeletes(copies[index], state.FindTableByUUID(target.UUID))
+	check := func() (err error) {
+		target := x.config.Catalog.GetState().FindTableByUUID(insert.Table().UUID) // The commit fails without it.
+		for index := 0; index < len(copies) && target != nil && err == nil; index++ {
+			err = x.checkCopiedDeletes(copies[index], target)
+		}
+		return err
 	}
-	return err
+	insert.RequireCheckedVersion(check)
+	return check()
 }
 
 func (x *execution) checkCopiedColumns(source, target *schema.Table) error {
@@ -99,7 +104,7 @@ func (x *execution) checkCopiedDeletes(source *schema.Table, target *ddl.Table) 
 	}
 	for _, applied := range x.listAppliedDeletes(source, target) {
 		for _, version := range applied.Versions {
-			if !source.Restored.HasApplied(applied.TableUUID, version) {
+			if applied.TableUUID != source.UUID && !source.Restored.HasApplied(applied.TableUUID, version) {
 				return errcode.New(errcode.BadArguments, "the restored table %s can have rows that the DELETE with mutation_id %010d has removed from %s; "+
 					"restore it again, or set allow_deleted_rows = 1 to return such rows", ddl.GetName(source), version, ddl.GetName(target.Definition))
 			}
@@ -109,7 +114,8 @@ func (x *execution) checkCopiedDeletes(source *schema.Table, target *ddl.Table) 
 }
 
 // listAppliedDeletes returns the DELETE statements whose rows target lacks. Those of a restored target include the ones before its
-// restore, unless source is from a backup of target itself. Only the backed-up table, while it exists, lists those before the backup.
+// restore, unless source is from a backup of target itself. The catalog has all those before the backup if the backed-up table was
+// in this cluster. A backup of cluster format version 5 names the last one of each earlier table.
 func (x *execution) listAppliedDeletes(source *schema.Table, target *ddl.Table) []schema.RestoredDeletes {
 	listUpTo := func(table *ddl.Table, lastVersion uint64) schema.RestoredDeletes {
 		listed := schema.RestoredDeletes{TableUUID: table.Definition.UUID}
@@ -124,8 +130,13 @@ func (x *execution) listAppliedDeletes(source *schema.Table, target *ddl.Table) 
 	if restored == nil || source.Restored.SourceUUID == target.Definition.UUID {
 		return applied
 	}
-	if original := x.config.Catalog.GetState().FindTableByUUID(restored.SourceUUID); original != nil {
-		applied = append(applied, listUpTo(original, restored.Version))
+	for _, member := range slices.Concat(x.config.Catalog.GetState().ListLineage(restored.LineageUUID)) {
+		if member.Definition.UUID == restored.SourceUUID {
+			applied = append(applied, listUpTo(member, restored.Version))
+		}
+	}
+	for tableUUID, version := range restored.EarlierDeletes {
+		applied = append(applied, schema.RestoredDeletes{TableUUID: tableUUID, Versions: []uint64{version}})
 	}
 	return append(applied, restored.Deletes...)
 }

@@ -305,6 +305,9 @@ func (c *creation) copyVersions(ctx context.Context, tables []*ddl.Table, prepar
 		}
 		copied.Placements = stream.ListPlacementOperations(definition.Streams)
 		copied.Horizon, copied.EndID = c.createHorizon(tables[index], prepared[definition.UUID].recorded), prepared[definition.UUID].endID
+		if statements, _ := c.describeDeletes(tables[index]); statements != nil && c.root.ClusterFormatVersion != 0 {
+			copied.LastDeleteVersion = statements[len(statements)-1].Version
+		}
 		var requests []transferRequest
 		requests, reports[index], err = c.runOnShards(ctx, definition, uploadMethod, func(shard int) transferRequest {
 			return c.createUploadRequest(definition, shard, copied.PartitionIDs)

@@ -49,6 +49,8 @@ type tableBackup struct {
 	Horizon      rules.Horizon      `json:"horizon,omitzero"`
 	// EndID is the deletesEnd.ID of the lineage. It needs cluster format version 5.
 	EndID string `json:"end_id,omitempty"`
+	// LastDeleteVersion is that of the last DELETE of the table, which unlike Horizon omits expiries. It needs cluster format version 5.
+	LastDeleteVersion uint64 `json:"last_delete_version,omitempty"`
 	// HasUnarchivedInserts says that a view of the table can derive rows from its parts, which the parts of the target lack.
 	HasUnarchivedInserts bool `json:"has_unarchived_inserts,omitempty"`
 	// ShardDirectories has, for each shard, the directory of its shardList and its new files, within the backup.

@@ -134,6 +134,7 @@ func (r *statementRun) planRestore(ctx context.Context, stored *root) (publicati
 				return nil, nil, err
 			}
 			object.StagingName, object.Deletes, tables = restored.stagingName, restored.deletes, append(tables, restored)
+			object.LastDeleteVersion = restored.LastDeleteVersion
 			statements = append(statements, &ddl.StageRestore{Name: restored.stagingName, Source: table.record})
 		}
 		publication.Objects = append(publication.Objects, object)

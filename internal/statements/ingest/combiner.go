@@ -52,6 +52,8 @@ type commitRequest struct {
 	// isCounted and newRowsError are those of the Insert. No forward has them.
 	isCounted    bool
 	newRowsError error
+	// isVersionChecked is set by Insert.RequireCheckedVersion. A forward needs no such field, because it follows no DDL.
+	isVersionChecked bool
 
 	// rowsMutex is held while a batch reads the rows. It guards isAbandoned and isSelected, which says that a ticket or a forward has had them.
 	rowsMutex               sync.Mutex

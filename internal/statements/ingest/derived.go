@@ -108,7 +108,12 @@ func (i *Insert) lookUpToken(ctx context.Context, sourceIdentity insertid.Identi
 		return err
 	}
 	err := i.tryDerivedIdentities(sourceIdentity, func(candidate insertid.Identity) outcome {
-		return outcome{err: i.lookUpOrBypass(ctx, i.makeRequest(candidate))}
+		request := i.makeRequest(candidate)
+		if i.hasSiblingWithRows() { // Those can be the rows that this view has saved, and no delivery of a queued insert would find them.
+			result, _ := request.LookUp(ctx, i.service.config.Shards)
+			return outcome{err: result.Err}
+		}
+		return outcome{err: i.lookUpOrBypass(ctx, request)}
 	}).err
 	if errcode.Is(err, shard.VersionPassed) {
 		_, err := i.resolveAgain(ctx, err) // The retry then has the current definition.

@@ -91,6 +91,8 @@ type Insert struct {
 	deferredError            error // See DeferInputError.
 	// newRowsError, if not nil, refuses the insert unless it is a duplicate.
 	newRowsError error
+	// checkVersion is the argument of RequireCheckedVersion, or nil.
+	checkVersion func() error
 
 	// derived has the inserts whose Options.Source is this one, and sourceIdentity what Commit passes to them.
 	derived        []*Insert

@@ -55,10 +55,19 @@ func (i *Insert) replan(ctx context.Context, cause error) error {
 	return i.adoptDefinition(table)
 }
 
+// RequireCheckedVersion lets the rows be saved only under a version of the table that precedes a successful check, which reads the catalog of this node.
+// The caller has made the check for the present version. Each later statement then either precedes another check, or applies to the rows.
+func (i *Insert) RequireCheckedVersion(check func() error) { i.checkVersion = check }
+
 // adoptDefinition moves the rows to table, if that is newer and gives the input the same meaning.
 func (i *Insert) adoptDefinition(table *schema.Table) error {
 	if table.Version <= i.table.Version || !i.hasSameMeaning(table) {
 		return i.createOutdatedError()
+	}
+	if i.checkVersion != nil {
+		if err := i.checkVersion(); err != nil {
+			return err
+		}
 	}
 	tableLayout, err := layout.GetForSession(table, i.options.User, i.GetHostName())
 	if err != nil {

@@ -13,12 +13,17 @@ import (
 )
 
 // The siblings of a derived insert are those with its source and its target, itself included. Their queries divide the rows among them.
+// A dropped view that no other has replaced stays a sibling, without rows.
 // Invariant: the saved siblings of one token all have rows of one such division. Otherwise the target would double or lack a row.
 
 var errChangedSiblings = errcode.New(errcode.IncorrectData, "an earlier attempt with this token was saved, and the views that write to the same target "+
 	"have changed since, so a retry could double or omit rows; nothing was stored; check the target, and send only the absent rows with a new token")
 
 func (i *Insert) hasTargetOf(other *Insert) bool { return i.targetUUID == other.targetUUID }
+
+func (i *Insert) hasSiblingWithRows() bool {
+	return slices.ContainsFunc(i.options.Source.derived, func(other *Insert) bool { return other != i && i.hasTargetOf(other) && other.HasRows() })
+}
 
 // hashSiblingQueries returns zero if i has no other sibling.
 func (i *Insert) hashSiblingQueries() schema.ContentHash {

@@ -93,11 +93,9 @@ func (i *Input) BeginInsert(ctx context.Context, options ingest.Options) (*inges
 	if sink.source, err = i.Ingest.Begin(ctx, definition, sourceOptions); err != nil {
 		return nil, err
 	}
-	for _, view := range i.Views {
-		if err := sink.addView(view, options); err != nil {
-			sink.source.Abort()
-			return nil, fmt.Errorf("view %s: %w", ddl.GetName(view), err)
-		}
+	if err := sink.addViews(options); err != nil {
+		sink.source.Abort()
+		return nil, err
 	}
 	return sink.source, nil
 }
@@ -109,6 +107,15 @@ type viewSink struct {
 	mustBeEmpty bool
 	source      *ingest.Insert
 	writers     []viewWriter
+	// droppedViews follow the writers among the derived inserts of source.
+	droppedViews []droppedView
+}
+
+// droppedView is a sibling without rows. It can have saved the token, with rows that a present view of its target takes now.
+type droppedView struct {
+	scope        schema.ViewScope
+	siblingIndex int // Of such a view, in Input.Views.
+	insert       *ingest.Insert
 }
 
 type viewWriter struct {
@@ -117,18 +124,45 @@ type viewWriter struct {
 	insert    *ingest.Insert
 }
 
+func (s *viewSink) addViews(options ingest.Options) (err error) {
+	views := s.input.Views
+	for index, view := range views {
+		hasSameTarget := func(other *schema.Table) bool { return other.View.TargetUUID == view.View.TargetUUID }
+		if s.source.GetIdentityKind() == identity.Token && !slices.ContainsFunc(views[:index], hasSameTarget) {
+			for _, scope := range s.input.state.ListDroppedScopes(view) {
+				s.droppedViews = append(s.droppedViews, droppedView{scope: scope, siblingIndex: index})
+			}
+		}
+	}
+	options.Source, options.AllowsMaterialized, options.IsUnordered, options.SourceQuery = s.source, false, true, ""
+	for _, view := range views {
+		if err := s.addView(view, applyScope(options, s.input.state.GetViewScope(view))); err != nil {
+			return fmt.Errorf("view %s: %w", ddl.GetName(view), err)
+		}
+	}
+	for index, dropped := range s.droppedViews {
+		sibling := s.writers[dropped.siblingIndex]
+		if s.droppedViews[index].insert, err = s.input.BeginViewInsert(s.ctx, sibling.view, sibling.transform, applyScope(options, dropped.scope)); err != nil {
+			return sibling.explainError(err)
+		}
+	}
+	return nil
+}
+
+func applyScope(options ingest.Options, scope schema.ViewScope) ingest.Options {
+	options.Token, options.FallbackToken = scope.MakeToken(options.Token), scope.MakeToken(options.FallbackToken)
+	if !options.Stream.IsZero() {
+		options.Stream.Name = scope.StreamPrefix + options.Stream.Name
+	}
+	return options
+}
+
 func (s *viewSink) addView(view *schema.Table, options ingest.Options) error {
 	transform, err := NewTransform(s.ctx, view, s.input.Table.Definition, s.input.Memory)
 	if err != nil {
 		return err
 	}
-	scope := s.input.state.GetViewScope(view)
-	options.Token, options.FallbackToken = scope.MakeToken(options.Token), scope.MakeToken(options.FallbackToken)
-	if !options.Stream.IsZero() {
-		options.Stream.Name = scope.StreamPrefix + options.Stream.Name
-	}
-	options.Source, options.AllowsMaterialized, options.IsUnordered, options.SourceQuery = s.source, false, true, ""
-	if len(s.input.Views) > 1 { // A single view has no sibling.
+	if len(s.input.Views)+len(s.droppedViews) > 1 { // A single view has no sibling.
 		inputColumns, err := describeInputColumns(s.input.Table.Definition, transform.InputFields)
 		if err != nil {
 			transform.Release()
@@ -194,8 +228,12 @@ func (s *viewSink) Commit(ctx context.Context) (ingest.Result, error) {
 		return s.writers[0].insert.Commit(ctx)
 	}
 	for index, err := range s.source.CheckDerivedTokens(ctx) {
-		if err != nil {
+		switch {
+		case err == nil:
+		case index < len(s.writers):
 			return ingest.Result{}, s.writers[index].explainError(err)
+		default:
+			return ingest.Result{}, fmt.Errorf("dropped view %s: %w", s.droppedViews[index-len(s.writers)].scope.Label, err)
 		}
 	}
 	results := make([]ingest.Result, len(s.writers))
@@ -233,5 +271,10 @@ func (s *viewSink) Abort() {
 		w.insert.Abort()
 		w.transform.Release()
 	}
-	s.writers = nil
+	for _, dropped := range s.droppedViews {
+		if dropped.insert != nil {
+			dropped.insert.Abort()
+		}
+	}
+	s.writers, s.droppedViews = nil, nil
 }

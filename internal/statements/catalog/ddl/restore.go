@@ -52,6 +52,8 @@ type RestoredObject struct {
 	IsArchived bool
 	// Deletes becomes schema.Restored.Deletes.
 	Deletes []schema.RestoredDeletes
+	// LastDeleteVersion is that of the last DELETE of Source before the backup, or 0.
+	LastDeleteVersion uint64
 }
 
 func (p *planner) stageRestore(statement *StageRestore) error {
@@ -169,7 +171,10 @@ func (p *planner) putRestoredObject(object RestoredObject) (table *Table, _ erro
 		// The retry of an insert without a token can have had other columns, and so another shard.
 		table.Definition.FenceVersion = table.Definition.Version
 		if p.FormatVersion.Get() >= clusterformat.Version5 {
-			table.Definition.Restored = &schema.Restored{LineageUUID: staged.Restored.LineageUUID, Version: staged.Restored.Version, SourceUUID: source.Definition.UUID, Deletes: object.Deletes}
+			table.Definition.Restored = &schema.Restored{
+				LineageUUID: staged.Restored.LineageUUID, Version: staged.Restored.Version, SourceUUID: source.Definition.UUID, Deletes: object.Deletes,
+				EarlierDeletes: source.Definition.MapLastDeletes(object.LastDeleteVersion),
+			}
 		}
 		table.IsTTLSuspended, table.KafkaTopics = source.IsTTLSuspended, source.KafkaTopics
 		for _, name := range source.BackupDestinations { // A BACKUP of the lineage can have given the staging table others.

@@ -31,7 +31,7 @@ func (p *planner) linkRestoredView(backedUp *schema.Table, isArchived bool, rest
 	}
 	if source.Engine == schema.NullEngine {
 		earlierSource, earlierTarget := restored.sources[backedUp.View.SourceUUID].Definition, restored.sources[backedUp.View.TargetUUID].Definition
-		return p.restoreViewScope(view, source, target, earlierTarget.GetViewScope(GetName(backedUp).String(), GetName(earlierSource).String()))
+		return p.restoreViewScope(view, source, target, earlierTarget, earlierTarget.GetViewScope(GetName(backedUp).String(), GetName(earlierSource).String()))
 	}
 	// The inserts keep their versions, so the boundaries of the archives hold as they are.
 	for sourceUUID, table := range map[string]*schema.Table{backedUp.View.SourceUUID: source, backedUp.View.TargetUUID: target} {

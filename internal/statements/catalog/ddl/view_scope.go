@@ -21,11 +21,22 @@ func (s *State) GetViewScope(view *schema.Table) schema.ViewScope {
 	return target.GetViewScope(GetName(view).String(), GetName(source).String())
 }
 
-// listViewScopes returns the scopes of target: those of dropped views, and those of its views before the statement, recorded or not.
-func (p *planner) listViewScopes(target *schema.Table) (dropped, used []schema.ViewScope) {
-	for _, view := range p.state.ListViewsTo(target.UUID) {
-		if p.state.FindTableByUUID(view.View.SourceUUID).Definition.Engine == schema.NullEngine {
-			scope := p.state.GetViewScope(view)
+// ListDroppedScopes returns the scopes of the dropped views that had the Null table and the target of view, and that no view has replaced.
+func (s *State) ListDroppedScopes(view *schema.Table) (dropped []schema.ViewScope) {
+	source, target := s.FindTableByUUID(view.View.SourceUUID).Definition, s.FindTableByUUID(view.View.TargetUUID).Definition
+	if len(target.Deduplication.ViewScopes) < 2 { // Without a drop, a single scope is that of view.
+		return nil
+	}
+	dropped, _ = s.listViewScopes(target)
+	sourceName := GetName(source).String()
+	return slices.DeleteFunc(dropped, func(scope schema.ViewScope) bool { return scope.SourceName != sourceName })
+}
+
+// listViewScopes returns the scopes of target: those of dropped views, and those of its views in s, recorded or not.
+func (s *State) listViewScopes(target *schema.Table) (dropped, used []schema.ViewScope) {
+	for _, view := range s.ListViewsTo(target.UUID) {
+		if s.FindTableByUUID(view.View.SourceUUID).Definition.Engine == schema.NullEngine {
+			scope := s.GetViewScope(view)
 			scope.QueryHash = hashViewQuery(view)
 			used = append(used, scope)
 		}
@@ -58,7 +69,7 @@ func findReplacedScope(dropped []schema.ViewScope, added schema.ViewScope) int {
 // recordViewScopes precedes the drop of a view from target, which the change owns.
 func (p *planner) recordViewScopes(target *schema.Table) {
 	if p.FormatVersion.Get() >= clusterformat.Version5 {
-		dropped, used := p.listViewScopes(target)
+		dropped, used := p.state.listViewScopes(target)
 		target.Deduplication.ViewScopes = append(dropped, used...)
 	}
 }
@@ -80,7 +91,7 @@ func (p *planner) addViewScope(view, source, target *schema.Table) {
 	if p.FormatVersion.Get() < clusterformat.Version5 {
 		return
 	}
-	dropped, used := p.listViewScopes(target)
+	dropped, used := p.state.listViewScopes(target)
 	added := schema.ViewScope{ViewName: GetName(view).String(), SourceName: GetName(source).String(), QueryHash: hashViewQuery(view)}
 	p.releaseViewName(dropped, added)
 	hasSource := func(scope schema.ViewScope) bool { return scope.SourceName == added.SourceName }
@@ -89,8 +100,10 @@ func (p *planner) addViewScope(view, source, target *schema.Table) {
 	// The version of the target is one that no other scope has used.
 	switch added.Label = added.ViewName; {
 	case replacedIndex >= 0:
-		added.Label, added.StreamPrefix = dropped[replacedIndex].Label, dropped[replacedIndex].StreamPrefix
+		replaced := dropped[replacedIndex]
+		added.Label, added.StreamPrefix = replaced.Label, replaced.StreamPrefix
 		dropped = slices.Delete(dropped, replacedIndex, replacedIndex+1)
+		renameScopeSources(dropped, all, replaced.SourceName, added.SourceName)
 	case slices.ContainsFunc(all, func(scope schema.ViewScope) bool { return scope.Label == added.Label }):
 		added.Label = fmt.Sprintf("%s #%d", added.Label, target.Version)
 	}
@@ -103,8 +116,17 @@ func (p *planner) addViewScope(view, source, target *schema.Table) {
 	target.Deduplication.ViewScopes = slices.Concat(dropped[len(dropped)-keptCount:], used, []schema.ViewScope{added})
 }
 
-// restoreViewScope gives view, from source to target, the scope that it has in the backup.
-func (p *planner) restoreViewScope(view, source, target *schema.Table, backedUp schema.ViewScope) error {
+// renameScopeSources passes those of scopes that earlier has for the Null table formerName to its successor, whose retries must find their tokens.
+func renameScopeSources(scopes, earlier []schema.ViewScope, formerName, newName string) {
+	for index, scope := range scopes {
+		if scope.SourceName == formerName && slices.Contains(earlier, scope) {
+			scopes[index].SourceName = newName
+		}
+	}
+}
+
+// restoreViewScope gives view, from source to target, the scope backedUp that it has in earlierTarget, which is from the backup.
+func (p *planner) restoreViewScope(view, source, target, earlierTarget *schema.Table, backedUp schema.ViewScope) error {
 	scope := backedUp
 	if scope.ViewName, scope.SourceName = GetName(view).String(), GetName(source).String(); scope == target.GetViewScope(scope.ViewName, scope.SourceName) {
 		return nil
@@ -112,6 +134,7 @@ func (p *planner) restoreViewScope(view, source, target *schema.Table, backedUp 
 	scopes := slices.DeleteFunc(slices.Clone(target.Deduplication.ViewScopes), func(other schema.ViewScope) bool {
 		return other.Label == scope.Label || other.ViewName == scope.ViewName
 	})
+	renameScopeSources(scopes, earlierTarget.Deduplication.ViewScopes, backedUp.SourceName, scope.SourceName)
 	target.Deduplication.ViewScopes = append(scopes, scope)
 	return p.FormatVersion.Get().Require(clusterformat.Version5, "a RESTORE that renames a view of a Null table")
 }
