@@ -54,3 +54,26 @@ CPU milliseconds of three nodes, for 10 million rows on a busy machine. v0.4 and
 A first version had a new evaluator for each granule, and took 954 to 1,125 ms in the fourth row. A pool for each condition, as before, grows with the count of deletes, so all now share one.
 
 A statement with an expression that can fail needs one upgraded replica in each shard. A condition with a computed string, such as `lower(email)`, now has a check too, because it can exceed the limits.
+
+## Segments that need no check
+
+Most checks had only one reason: a computed string can exceed the 256 MiB of a row. [HANG-565](bugs/HANG-565.md) left that, for want of a bound on the inputs.
+The index of a segment has one: the size of the largest column of each granule. It is an estimate for strings that are coded with symbols or are short, so the bound is 8 times that size, plus 256 bytes.
+`Program.IsSafeForStoredRows` carries it through the steps that are marked `IsBoundedByOperands`, and requires a total of at most a quarter of the limit. Such a segment is not read.
+Any other is checked as before: with a step that can fail or has no bound, an array or a map, a column that the part lacks, a large value, or a TTL.
+
+| Option | Why not |
+| --- | --- |
+| Trust every kernel without `EstimateBytes` to stay near the size of its operands | That rule is loose: `encodeURLComponent` triples its input without an estimate. An explicit mark can be tested for each function. |
+| Exempt `lower` and its kin whatever the data | A `concat` of 300 values of 1 MiB fails, and its statement would be accepted. |
+| Check on one replica, and start the others late | It saves two thirds of the CPU time but no wall time on separate machines, and a slow replica would decide the duration. Not built. |
+
+20 million URLs, three nodes on three shared cores, and three alternating runs. Each cell has the milliseconds of wall time, and then those of the three nodes' CPU time.
+
+| Statement | v0.4 | Before | After |
+| --- | --- | --- | --- |
+| `DELETE ... WHERE lower(s) = 'x'` | 43 to 60; 89 to 130 | 1,251 to 1,298; 3,643 to 3,804 | 44 to 61; 87 to 116 |
+| `ADD COLUMN ... DEFAULT domain(s)` | 1,474 to 1,972; 4,298 to 5,695 | 2,482 to 4,525; 7,261 to 12,932 | 59 to 87; 181 to 327 |
+
+`DEFAULT JSONExtractString(s, 'a')` still reads every row, in about 4 s, as does any conversion that can fail.
+`TestCheckReadsOnlySegmentsWhoseRowsCanFail` fails without the shortcut, and with one that ignores the sizes. `TestSafeFunctionsNeitherFailNorExceedTheirOperands` fails for a wrongly marked function.

@@ -17,6 +17,6 @@ The check is scheduled as a scan: in the class of merges, its early deadline wou
 | `DELETE`, the same | 1.02, 0.98, 0.91 | 0.60, 0.48, 0.48 |
 
 **Cost.** The statements still read every row, on all three replicas. v0.4 took 0.4 s and 0.03 s. Functions such as `lower` are not exempted: they can exceed the limits of a row,
-and a proof that they do not needs a bound on the size of each input, which an added default lacks.
+and a proof that they do not needs a bound on the size of each input, which an added default lacks. [A later change](../stored-expressions.md#segments-that-need-no-check) takes that bound from the index of each segment.
 
 **Test.** `TestCheckOfLargePartIsBoundedByItsProgress`.

@@ -27,6 +27,11 @@ The same report had four smaller differences:
 and 238, 269 and 241 ms after. A sum of 128 bits was tried first: 383 and 581 ms beside 173 and 263, and 482 beside 438 on a busier machine. A query that skips the combining is unchanged.
 A projection no longer answers for the few zones in which it was right without the proof, such as hours for the days of `America/Goose_Bay`. An upgrade keeps its states unless it calls the corrected `JSONExtract`.
 
+**An attempt to recover that cost** was dropped. An aggregate function counted the wraps itself, in a second array that it allocated at the first one, and had a tuple of the sum and that count as its state.
+The three nodes' CPU milliseconds for the same query, as the least of 7 runs in four alternating rounds on 3 shared cores: 431, 422, 356 and 408 for v0.4; 698, 695, 523 and 707 with the floats;
+560, 542, 553 and 654 with that function. It recovered about a third of the gap, because the counts still travel with the states between threads. Shards of v0.4 lack the function,
+and a `Nullable` column cannot have a tuple, so the floats would have had to stay beside it.
+
 **A choice.** The exact cast first made a target's `day DEFAULT toDate(hour)` read the column's zone, unlike ClickHouse and v0.4. [WRONG-530](WRONG-530.md) reversed that.
 
 **Left.** The function `sum` wraps at 64 bits, as in ClickHouse, so a view that passes 2^63 within one archive stores the wrapped total without an error. An archive that failed instead could never finish. [WRONG-532](WRONG-532.md) corrects it before a conversion to a wider type.

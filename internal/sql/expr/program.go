@@ -83,6 +83,36 @@ func (p *Program) CanFailOrExceedLimits() bool {
 	})
 }
 
+// IsSafeForStoredRows reports whether no row can fail or exceed the limits of NewStoredRowResources, if none of its inputs
+// is larger than inputBytes. It is false if the size of a step has no known bound.
+func (p *Program) IsSafeForStoredRows(inputBytes int) bool {
+	boundBytes, totalBytes := map[*graph.Node]int{}, 0
+	for _, node := range graph.Sort(p.outputs, nil) {
+		sizeBytes, isFixedSize := column.MeasureDefault(node.Type)
+		switch {
+		case node.CanFail || node.EstimateBytes != nil && !node.IsBoundedByOperands:
+			return false
+		case node.IsConstant():
+			sizeBytes = column.MeasureExpanded(node.Constant)
+		case isFixedSize:
+		case node.NewKernel == nil && len(node.Operands) == 0:
+			sizeBytes += inputBytes
+		case node.NewKernel == nil || node.IsView || node.IsBoundedByOperands:
+			sizeBytes += graph.BoundedOverheadBytes
+			for _, operand := range node.Operands {
+				sizeBytes += boundBytes[operand]
+			}
+		default:
+			return false
+		}
+		// A step needs the values of all earlier ones and its own estimate, which is at most twice the total. The rest covers the slots.
+		if boundBytes[node], totalBytes = sizeBytes, totalBytes+sizeBytes; totalBytes > standaloneLimitBytes/4 {
+			return false
+		}
+	}
+	return true
+}
+
 // IsMonotonic reports whether each step preserves or reverses the order of its only variable operand.
 func (p *Program) IsMonotonic() bool {
 	return !slices.ContainsFunc(graph.Sort(p.outputs, nil), func(node *graph.Node) bool {

@@ -15,6 +15,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/expr/graph"
 )
 
 type limitedReservation struct{ limitBytes int }
@@ -230,6 +231,40 @@ func TestChunksAndRepeatedRowsKeepResults(t *testing.T) {
 					t.Errorf("%s) with chunkBytes %d: result %.100x, expected %.100x", text, chunkBytes, actual, expected)
 				}
 			}
+		}
+	}
+}
+
+// The check of a DELETE reads no rows for a program that IsSafeForStoredRows, so no function may claim a bound that it exceeds.
+func TestSafeFunctionsNeitherFailNorExceedTheirOperands(t *testing.T) {
+	const repeatCount = 2000
+	fields, block := newSampleBlock(t)
+	fields = append(fields, column.Field{Name: "long", Type: column.String})
+	block.Vectors = append(block.Vectors, column.NewStrings(
+		strings.Repeat("\x01\xff", repeatCount), strings.Repeat("Ⱥ", repeatCount), "http://a.b/?q="+strings.Repeat("/ ", repeatCount)))
+	safeNames := map[string]bool{}
+	for _, pattern := range []string{"@", "@, @", "@, 2", "@, 'q'", "@, 1, 9999", "b, @, @", "@, 'String'"} {
+		for index, field := range fields {
+			arguments := parse(t, "f("+strings.ReplaceAll(pattern, "@", field.Name)+")").(*sql.Function).Arguments
+			inputBytes := column.MeasureExpanded(block.Vectors[index])
+			for _, info := range ListFunctions() {
+				program, err := Compile(sql.NewCall(info.Name, arguments...), fields, Options{Resources: NewStoredRowResources(t.Context())})
+				if err != nil || !program.CanFailOrExceedLimits() || !program.IsSafeForStoredRows(inputBytes) {
+					continue
+				}
+				safeNames[info.Name] = true
+				limitBytes := len(arguments) * (inputBytes + 2*graph.BoundedOverheadBytes*block.RowCount)
+				if result, err := program.Evaluate(block); err != nil {
+					t.Errorf("%s(%s) of %s is safe, and has failed: %v", info.Name, pattern, field.Type, err)
+				} else if sizeBytes := column.MeasureExpanded(result); sizeBytes > limitBytes {
+					t.Errorf("%s(%s) of %s has %d bytes, expected at most %d", info.Name, pattern, field.Type, sizeBytes, limitBytes)
+				}
+			}
+		}
+	}
+	for _, name := range strings.Fields("lower upper trim substring concat if domain extractURLParameter toString") {
+		if !safeNames[name] {
+			t.Errorf("no call of %s is safe", name)
 		}
 	}
 }

@@ -310,3 +310,10 @@ func (l *Layout) CanDefaultFail(id schema.ColumnID) bool {
 	index := l.findColumn(id)
 	return len(l.GetDependencies(id)) > 0 && (l.recordedDefaults[index] != nil || l.partDefaults[index].CanFailOrExceedLimits())
 }
+
+// IsDefaultSafe reports whether ComputeDefault succeeds for every row none of whose dependencies is larger than inputBytes.
+func (l *Layout) IsDefaultSafe(id schema.ColumnID, inputBytes int) bool {
+	index := l.findColumn(id)
+	_, checksSession := l.checkedSessionDefaults[index]
+	return l.recordedDefaults[index] == nil && !checksSession && l.partDefaults[index] != nil && l.partDefaults[index].IsSafeForStoredRows(inputBytes)
+}

@@ -163,6 +163,10 @@ func (c *fileChecker) checkSegment(ctx context.Context, file *checkedFile, fileF
 	if err != nil {
 		return err
 	}
+	if c.isSegmentSafe(segment) {
+		c.reportProgress()
+		return nil
+	}
 	filter, err := fileFilter.OpenSegment(segment, index)
 	if err != nil || filter == nil {
 		return err

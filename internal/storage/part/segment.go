@@ -129,6 +129,18 @@ func (s *Segment) GetRowCount(granule int) int { return s.granules[granule].RowC
 // GetGranule returns the description of granule.
 func (s *Segment) GetGranule(granule int) Granule { return s.granules[granule] }
 
+// GetMaximumStringBytes returns a bound on the length of each value of the column id, unless the segment does not store it as strings.
+func (s *Segment) GetMaximumStringBytes(id schema.ColumnID) (sizeBytes int, isBounded bool) {
+	index, isStored := s.schema.indexByID[id]
+	if !isStored || !s.schema.columns[index].Type.Kind.IsString() {
+		return 0, false
+	}
+	for _, granule := range s.granules {
+		sizeBytes = max(sizeBytes, granule.SizeBytes)
+	}
+	return codec.GetMaximumStringBytes(sizeBytes), true
+}
+
 // GetFirstRow returns the index of the first row of a granule among the stored rows of the file.
 func (s *Segment) GetFirstRow(granule int) uint64 {
 	index := s.firstRow

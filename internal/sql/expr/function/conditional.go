@@ -212,7 +212,7 @@ func (b *Builder) selectValues(mask, whenTrue, whenFalse *Node) *Node {
 	} else if isConstant {
 		return whenFalse
 	}
-	return b.apply(whenTrue.Type, graph.Operation{NewKernel: func() graph.Kernel { return newChoiceKernel(whenTrue.Type) }},
+	return b.apply(whenTrue.Type, markBounded(graph.Operation{NewKernel: func() graph.Kernel { return newChoiceKernel(whenTrue.Type) }}),
 		mask, whenTrue, whenFalse)
 }
 

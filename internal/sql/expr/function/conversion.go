@@ -230,6 +230,7 @@ func (b *Builder) convertWithMode(node *Node, t *column.Type, mode cast.Mode) *N
 			}
 		}
 		operation := b.withOverflowTest(newConversionOperation(conversion), b.newConversionTest(node.Type, t, mode))
+		operation.IsBoundedByOperands = t.Kind == column.KindString && node.Type.Kind < column.KindArray && !node.Type.Kind.IsEnum() && node.Type.State == nil
 		return b.apply(t, withEstimate(operation, newConversionEstimate(node.Type, t)), node)
 	})
 }

@@ -14,6 +14,12 @@ func withEstimate(operation graph.Operation, estimate func(operands []column.Vec
 	return operation
 }
 
+// markBounded sets the IsBoundedByOperands of operation.
+func markBounded(operation graph.Operation) graph.Operation {
+	operation.IsBoundedByOperands = true
+	return operation
+}
+
 // withGrowth states that operation needs at most factor bytes for each byte of its first operand.
 func withGrowth(operation graph.Operation, factor int) graph.Operation {
 	return withEstimate(operation, func(operands []column.Vector) int { return factor * column.MeasureExpanded(operands[0]) })

@@ -56,7 +56,7 @@ func (b *Builder) addNulls(node, mask *Node) *Node {
 		}
 		return result
 	}
-	result := b.apply(values.Type.WithNullable(true), operation, values, mask)
+	result := b.apply(values.Type.WithNullable(true), markBounded(operation), values, mask)
 	if b.err == nil && !result.IsConstant() {
 		// The next function reads the two operands directly, so only the last result is assembled.
 		b.memoize("unwrap", []*Node{result}, func() *Node { return values })

@@ -21,7 +21,7 @@ func listStringFunctions() []definition {
 	defineCase := func(name string, first, last byte) definition {
 		return definition{name, 1, 1, caseInsensitive, func(b *Builder, arguments []*Node) *Node {
 			b.requireKinds(column.Kind.IsString, arguments...)
-			return b.apply(arguments[0].Type, newCaseFlip(first, last), arguments...)
+			return b.apply(arguments[0].Type, markBounded(newCaseFlip(first, last)), arguments...)
 		}}
 	}
 	return []definition{
@@ -157,7 +157,7 @@ func (b *Builder) concatenate(parts []*Node) *Node {
 			parts[index] = b.convert(part, column.String)
 		}
 	}
-	return b.apply(column.String, buildStrings(func(operands []column.Vector) rowAppender {
+	return b.apply(column.String, markBounded(buildStrings(func(operands []column.Vector) rowAppender {
 		readers := column.MapSlice(operands, readStrings)
 		return func(buffer []byte, row int) []byte {
 			for index := range readers {
@@ -165,7 +165,7 @@ func (b *Builder) concatenate(parts []*Node) *Node {
 			}
 			return buffer
 		}
-	}), parts...)
+	})), parts...)
 }
 
 // getSliceBounds resolves a position, from 1 or from the end if negative, and a count, or if negative the
@@ -211,7 +211,7 @@ func bindSubstring(slice func(value []byte, position, count int64) []byte) binde
 			arguments[0] = b.convert(arguments[0], column.String)
 		}
 		b.requireKinds(column.Kind.IsString, arguments[0])
-		return b.apply(column.String, operation, b.listSliceOperands(arguments)...)
+		return b.apply(column.String, markBounded(operation), b.listSliceOperands(arguments)...)
 	}
 }
 
@@ -288,7 +288,7 @@ func defineTrim(name string, trimsLeft, trimsRight bool) definition {
 		for _, character := range []byte(b.requireString(append(arguments, b.NewLiteral(" "))[1], "the set of characters")) {
 			isTrimmed[character] = true
 		}
-		return b.apply(column.String, transformStrings(func(buffer, value []byte) []byte {
+		return b.apply(column.String, markBounded(transformStrings(func(buffer, value []byte) []byte {
 			for trimsLeft && len(value) > 0 && isTrimmed[value[0]] {
 				value = value[1:]
 			}
@@ -296,7 +296,7 @@ func defineTrim(name string, trimsLeft, trimsRight bool) definition {
 				value = value[:len(value)-1]
 			}
 			return append(buffer, value...)
-		}), arguments[0])
+		})), arguments[0])
 	}}
 }
 

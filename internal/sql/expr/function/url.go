@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/sql/expr/graph"
 )
 
 // The URL functions follow ClickHouse, which scans for delimiters and does not validate. net/url would refuse
@@ -13,7 +14,10 @@ import (
 
 func listURLFunctions() []definition {
 	definePart := func(name string, extract func(url []byte) []byte) definition {
-		return defineTransform(name, func(buffer, url []byte) []byte { return append(buffer, extract(url)...) })
+		return definition{name, 1, 1, 0, func(b *Builder, arguments []*Node) *Node {
+			b.requireKinds(column.Kind.IsString, arguments...)
+			return b.apply(column.String, newExtraction(extract), arguments...)
+		}}
 	}
 	return []definition{
 		definePart("protocol", extractProtocol),
@@ -41,11 +45,14 @@ func listURLFunctions() []definition {
 		{"extractURLParameter", 2, 2, 0, func(b *Builder, arguments []*Node) *Node {
 			b.requireKinds(column.Kind.IsString, arguments...)
 			prefix := []byte(b.requireString(arguments[1], "the name") + "=")
-			return b.apply(column.String, transformStrings(func(buffer, url []byte) []byte {
-				return append(buffer, extractParameter(url, prefix)...)
-			}), arguments[0])
+			return b.apply(column.String, newExtraction(func(url []byte) []byte { return extractParameter(url, prefix) }), arguments[0])
 		}},
 	}
+}
+
+// newExtraction returns the operation of extract, which returns a subslice of url.
+func newExtraction(extract func(url []byte) []byte) graph.Operation {
+	return markBounded(transformStrings(func(buffer, url []byte) []byte { return append(buffer, extract(url)...) }))
 }
 
 // takeBefore returns text up to the first of delimiters, or all of it.

@@ -31,6 +31,8 @@ type Operation struct {
 	// EstimateBytes returns the most that the kernel allocates beyond a default value for each row. If it is nil, that is
 	// nothing for a type of fixed size, and otherwise about the size of the operands.
 	EstimateBytes func(operands []column.Vector) int
+	// IsBoundedByOperands is set if neither the value of a row nor its estimate exceeds its operands together by more than BoundedOverheadBytes.
+	IsBoundedByOperands bool
 	// IsView is set if the result is a part of the operand, so the kernel allocates nothing.
 	IsView bool
 	// AcceptsRepeated is set if the first operand can be a *column.Repeated.
@@ -45,6 +47,9 @@ type Operation struct {
 	Monotonicity *Monotonicity
 	Bound        func(operands []Interval) Interval
 }
+
+// BoundedOverheadBytes covers the text of a scalar. See Operation.IsBoundedByOperands.
+const BoundedOverheadBytes = 64
 
 // WithContext returns the operation of create, whose kernel has a long loop. That watches the context of its Runner, and can return any
 // values once it has ended. The context of the compilation would not do, because a stored expression outlives it.
