@@ -28,6 +28,7 @@ func (h *Host) registerHandlers() {
 		return &statuses, nil
 	})
 	handleGroupStream(h, shard.StageMethod, func(r *shard.StageRequest) string { return r.Table }, (*group).handleStage)
+	handleGroupStream(h, shard.PrefixedStageMethod, func(table *string) string { return *table }, (*group).handlePrefixedStage)
 	handleGroupStream(h, shard.UnstageMethod, func(r *shard.StageRequest) string { return r.Table }, (*group).handleUnstage)
 	handleGroupStream(h, shard.ProbeMethod, func(table *string) string { return *table }, (*group).handleProbe)
 	handleGroupStream(h, fetchMethod, func(r *fetchRequest) string { return r.Table }, (*group).handleFetch)

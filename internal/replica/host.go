@@ -130,6 +130,7 @@ type Host struct {
 	restores restoreLog
 	// The slots have one element for each background sync of a received file.
 	stageSyncSlots, fetchSyncSlots chan struct{}
+	prefixCount                    atomic.Int32        // See maxPrefixCount.
 	fetchSlots                     *semaphore.Weighted // See fetchSlotCount.
 	// deleteSlots has an element for each part that a delete rewrites.
 	deleteSlots     chan struct{}

@@ -1,9 +1,14 @@
 package replica
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/bufferstack"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -12,6 +17,11 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/writecache"
 )
+
+// maxPrefixCount bounds the calls of shard.PrefixedStageMethod that a node serves at once.
+const maxPrefixCount = 4
+
+var prefixBuffers = bufferstack.Stack[bytes.Buffer]{IdleTimeout: 5 * time.Second}
 
 // listStagedFiles validates request, and returns its files.
 func listStagedFiles(request *shard.StageRequest) ([]inventory.StagedFile, error) {
@@ -30,6 +40,33 @@ func listStagedFiles(request *shard.StageRequest) ([]inventory.StagedFile, error
 // handleStage makes the parts of an insert durable. They are written under their staged names at once: a
 // start verifies the staged files, which saves a rename here.
 func (g *group) handleStage(ctx context.Context, request *shard.StageRequest, stream *peer.Stream) error {
+	return g.stageParts(ctx, request, stream)
+}
+
+// handlePrefixedStage is handleStage for a part that is still being built. It refuses instead of waiting for memory, which
+// a frozen writer could hold. The writer then sends the whole part.
+func (g *group) handlePrefixedStage(ctx context.Context, _ *string, stream *peer.Stream) error {
+	defer g.host.prefixCount.Add(-1)
+	if g.host.prefixCount.Add(1) > maxPrefixCount {
+		return errcode.New(errcode.TooManySimultaneousQueries, "node %s holds %d prefixes of parts", g.host.node.Name, maxPrefixCount)
+	}
+	if err := errors.Join(stream.Send(struct{}{}), stream.Flush()); err != nil {
+		return err
+	}
+	prefix := prefixBuffers.Get()
+	defer prefixBuffers.Put(prefix)
+	prefix.Reset()
+	if _, err := prefix.ReadFrom(io.LimitReader(stream, shard.MaxPrefixBytes)); err != nil {
+		return err
+	}
+	var request shard.StageRequest
+	if err := stream.Receive(&request); err != nil {
+		return err
+	}
+	return g.stageParts(ctx, &request, io.MultiReader(prefix, stream))
+}
+
+func (g *group) stageParts(ctx context.Context, request *shard.StageRequest, source io.Reader) error {
 	var sizeBytes uint64
 	for _, newPart := range request.Parts {
 		sizeBytes += newPart.SizeBytes
@@ -54,7 +91,7 @@ func (g *group) handleStage(ctx context.Context, request *shard.StageRequest, st
 	if g.host.budget.IsBulkIngestActive() { // A direct write adds a wait for the disk, and pays only if the page cache would grow fast.
 		r.Usage = writecache.ReadSoon
 	}
-	err = g.files.Stage(request.Ticket, files, func() error { return r.ReceiveStaged(stream, files, request.Parts, reservation) })
+	err = g.files.Stage(request.Ticket, files, func() error { return r.ReceiveStaged(source, files, request.Parts, reservation) })
 	g.recordStageResult(sizeBytes, err)
 	if err != nil {
 		return fmt.Errorf("stage %d bytes: %w", sizeBytes, err)

@@ -200,53 +200,64 @@ func (i *insertRun) attempt(ctx context.Context) (replication.Reply, error) {
 	if grant.Outcome != replication.Done {
 		return grant, nil
 	}
-	parts, reply, err := i.buildAndStage(ctx, grant)
-	if err != nil || reply.Outcome != replication.Done {
-		go i.releaseTicket(context.WithoutCancel(ctx), i.group, grant.Ticket, err == nil)
-		return reply, err
+	selections := i.decisions.Select(grant)
+	if len(selections) == 0 {
+		return i.commit(ctx, i.decisions.CreateCommit(grant, nil)), nil
 	}
-	defer i.recordStage(insertstage.Commit, time.Now())
-	commit := i.decisions.CreateCommit(grant, parts)
-	commit.IsDelivery = i.IsDelivery
-	reply = i.submit(ctx, i.group, replication.Request{Commit: commit})
-	i.decisions.HandleCommitReply(reply)
+	stopRenewals := i.startRenewals(ctx, grant.Ticket)
+	defer stopRenewals()
+	staging := i.newStagedAttempt(i.group, grant.Ticket)
+	parts, err := i.buildAndSend(ctx, grant.Delay, selections, staging)
+	if err != nil {
+		go i.releaseTicket(context.WithoutCancel(ctx), i.group, grant.Ticket, false)
+		return replication.Reply{}, err
+	}
+	startTime = time.Now()
+	if err := staging.waitForQuorum(ctx); err != nil {
+		for _, node := range staging.nodes {
+			i.startRouteCheck(node.Name)
+		}
+		go i.releaseTicket(context.WithoutCancel(ctx), i.group, grant.Ticket, true)
+		return replication.Reply{Outcome: replication.Refused, Code: errcode.TooFewLiveReplicas, Message: "fewer than two replicas stored the rows: " + err.Error()}, nil
+	}
+	i.recordStage(insertstage.Store, startTime)
+	stopRenewals()
+	reply := i.commit(ctx, i.decisions.CreateCommit(grant, parts))
+	defer i.recordStage(insertstage.ThirdReplica, time.Now())
+	staging.trackPendingTransfers(i.IsBackfill)
 	return reply, nil
 }
 
-func (i *insertRun) buildAndStage(ctx context.Context, grant replication.Reply) (staged []insertion.Part, refusal replication.Reply, err error) {
-	selections := i.decisions.Select(grant)
-	if len(selections) == 0 {
-		return nil, refusal, nil
-	}
-	defer i.startRenewals(ctx, grant.Ticket)()
+func (i *insertRun) commit(ctx context.Context, commit *replication.Commit) replication.Reply {
+	defer i.recordStage(insertstage.Commit, time.Now())
+	commit.IsDelivery = i.IsDelivery
+	reply := i.submit(ctx, i.group, replication.Request{Commit: commit})
+	i.decisions.HandleCommitReply(reply)
+	return reply
+}
+
+// buildAndSend waits for delay, builds the parts of selections, and starts their transfers.
+func (i *insertRun) buildAndSend(ctx context.Context, delay time.Duration, selections []Selection, staging *stagedAttempt) (staged []insertion.Part, err error) {
 	startTime := time.Now()
-	if grant.Delay > 0 && !wait.Sleep(ctx, grant.Delay) {
-		return nil, refusal, ctx.Err()
+	if delay > 0 && !wait.Sleep(ctx, delay) {
+		return nil, ctx.Err()
 	}
 	i.recordStage(insertstage.Merges, startTime)
 	startTime = time.Now()
-	parts, release, err := i.Build(ctx, selections)
+	parts, release, err := i.Build(context.WithValue(ctx, prefixReporterKey{}, staging.sendPrefix), selections)
 	i.recordStage(insertstage.Build, startTime)
-	if err != nil {
-		return nil, refusal, err
+	if staging.endPrefixes(err); err != nil {
+		return nil, err
 	}
-	request := &StageRequest{Table: i.group.Table, Ticket: grant.Ticket}
+	request := staging.request
 	for _, part := range parts {
 		newPart := manifest.NewPart{Partition: part.PartitionID, RowCount: part.RowCount, AttemptIDSum: part.AttemptIDSum, SizeBytes: uint64(part.getSize())}
 		request.Parts, request.BlockIDs = append(request.Parts, newPart), append(request.BlockIDs, i.Blocks[part.Blocks[0]].ID)
 		staged = append(staged, insertion.Part{NewPart: newPart, Blocks: part.Blocks})
 	}
-	attempt := &stagedAttempt{request: request, isBackfill: i.IsBackfill, insertCount: len(i.Blocks)}
-	i.staged = append(i.staged, attempt)
-	if err := i.stage(ctx, i.Shard, attempt, parts, release); err != nil {
-		for _, node := range i.topology.GetReplicas(i.Shard) {
-			i.startRouteCheck(node.Name)
-		}
-		refusal = replication.Reply{
-			Outcome: replication.Refused, Code: errcode.TooFewLiveReplicas, Message: "fewer than two replicas stored the rows: " + err.Error(),
-		}
-	}
-	return staged, refusal, nil
+	i.staged = append(i.staged, staging)
+	staging.start(ctx, parts, release)
+	return staged, nil
 }
 
 func (i *insertRun) recordStage(stage insertstage.Stage, startTime time.Time) {

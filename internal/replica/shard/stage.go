@@ -1,30 +1,32 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"math"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/cores"
-	"lodestone.example/lodestone.git/internal/foundation/insertstage"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
 const (
+	quorumSize = topology.ReplicaCount/2 + 1
+
 	// A transfer gets its timeout plus the time of its bytes at minBytesPerSecond and of its files at timePerFile.
 	stageTimeout           = 15 * time.Second
 	pendingTransferTimeout = 2 * time.Second
 	minBytesPerSecond      = 5 << 20
 	timePerFile            = 5 * time.Millisecond
 
-	// A backfill that is durable on two replicas waits up to backpressureDelay for the third, if that one
+	// A backfill that is saved waits up to backpressureDelay for the third replica, if that one
 	// is making progress and is more than backpressureBytes behind. Otherwise a replica that is slightly
 	// slower than the others would never be in sync under full load.
 	backpressureBytes = 4 << 20
@@ -36,10 +38,11 @@ const (
 	unstageTimeout = 2 * time.Second
 )
 
-// pendingTransfers tracks the transfers to one node that continue after their quorum was reached.
+// pendingTransfers tracks the transfers to one node that continue after their commit.
 type pendingTransfers struct {
 	pendingBytes atomic.Int64
 	succeededAt  atomic.Int64 // Unix nanoseconds.
+	quorumAt     atomic.Int64 // The same, of the last transfer that was one of the first two.
 }
 
 func (c *Client) getPendingTransfers(nodeName string) *pendingTransfers {
@@ -50,118 +53,202 @@ func (c *Client) getPendingTransfers(nodeName string) *pendingTransfers {
 	return state.(*pendingTransfers)
 }
 
-type stageResult struct {
-	replica int
-	err     error
+func (p *pendingTransfers) hasRecentSuccess() bool {
+	return time.Since(time.Unix(0, p.succeededAt.Load())) < backpressureDelay
 }
 
-// stagedAttempt is the staging of one ticket.
+func (p *pendingTransfers) isStalled() bool {
+	return p.pendingBytes.Load() > maxPendingBytes && !p.hasRecentSuccess()
+}
+
+// stagedAttempt is the staging of one ticket. Only the goroutine of its insert calls its methods.
 type stagedAttempt struct {
-	request     *StageRequest
-	isBackfill  bool
-	insertCount int
-	transfers   [topology.ReplicaCount]sync.WaitGroup
+	*Client
+	group     manifest.GroupID
+	nodes     [topology.ReplicaCount]topology.Node
+	request   *StageRequest
+	transfers [topology.ReplicaCount]transfer
+	// reportedBytes is the length of the last prefix that the transfers have been given.
+	reportedBytes int
+
+	sizeBytes    int64
+	transferTime time.Duration
+	cancel       context.CancelFunc // Ends the transfers.
+	finished     chan int           // Receives the replica of each transfer that has ended.
+	// holders and failed are the replicas that have been taken from finished.
+	holders, failed manifest.ReplicaSet
 }
 
-// stage sends parts to all replicas of shard, and returns when two have made them durable.
-func (c *Client) stage(ctx context.Context, shard int, attempt *stagedAttempt, parts []Part, release func()) error {
-	startTime := time.Now()
-	var sizeBytes int64
-	for _, part := range parts {
-		sizeBytes += part.getSize()
+type transfer struct {
+	prefix *prefixTransfer // Can be nil.
+	done   chan struct{}   // Closed when err is set.
+	err    error
+}
+
+func (c *Client) newStagedAttempt(group manifest.GroupID, ticket manifest.Ticket) *stagedAttempt {
+	return &stagedAttempt{Client: c, group: group, nodes: c.topology.GetReplicas(group.Shard), request: &StageRequest{Table: group.Table, Ticket: ticket}}
+}
+
+// sendPrefix is the function of GetPrefixReporter.
+func (a *stagedAttempt) sendPrefix(prefix []byte) {
+	if prefix = prefix[:min(len(prefix), MaxPrefixBytes)]; len(prefix) < a.reportedBytes+prefixStepBytes {
+		return
 	}
-	transferTime := time.Duration(sizeBytes/(minBytesPerSecond/1000))*time.Millisecond + time.Duration(len(parts))*timePerFile
-	transferContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), stageTimeout+transferTime)
-	nodes := c.topology.GetReplicas(shard)
-	results := make(chan stageResult, topology.ReplicaCount)
+	if a.reportedBytes == 0 {
+		for _, node := range a.selectPrefixReceivers() {
+			a.transfers[node.Replica].prefix = a.startPrefixTransfer(node.Name, a.group.Table)
+		}
+	}
+	a.reportedBytes = len(prefix)
+	for _, t := range &a.transfers {
+		if t.prefix != nil {
+			t.prefix.extend(prefix)
+		}
+	}
+}
+
+// selectPrefixReceivers returns the replicas that complete a quorum with this node. A third copy would only delay theirs.
+// It prefers the leader, whose own report needs no message, and then the replica that has last been part of a quorum.
+func (a *stagedAttempt) selectPrefixReceivers() []topology.Node {
+	local, count := a.local.Load(), quorumSize
+	if local != nil && local.node.Shard == a.group.Shard {
+		count--
+	}
+	nodes := slices.DeleteFunc(slices.Clone(a.nodes[:]), func(node topology.Node) bool {
+		_, hasRelay := a.relays.Load(node.Name)
+		return hasRelay || local != nil && local.node.Name == node.Name || a.getPendingTransfers(node.Name).isStalled()
+	})
+	leader, _ := a.leaders.Load(a.group)
+	getRank := func(node topology.Node) int64 {
+		if node.Name == leader {
+			return math.MaxInt64
+		}
+		return a.getPendingTransfers(node.Name).quorumAt.Load()
+	}
+	slices.SortFunc(nodes, func(first, second topology.Node) int { return cmp.Compare(getRank(second), getRank(first)) })
+	return nodes[:min(count, len(nodes))]
+}
+
+// endPrefixes follows the build. After an error of that, it also ends their transfers.
+func (a *stagedAttempt) endPrefixes(buildError error) {
+	for _, t := range &a.transfers {
+		if t.prefix == nil {
+			continue
+		}
+		if close(t.prefix.prefixes); buildError != nil {
+			t.prefix.stop()
+		}
+	}
+}
+
+// start sends parts to all replicas. release runs when they are no longer read.
+func (a *stagedAttempt) start(ctx context.Context, parts []Part, release func()) {
+	for _, part := range parts {
+		a.sizeBytes += part.getSize()
+	}
+	a.transferTime = time.Duration(a.sizeBytes/(minBytesPerSecond/1000))*time.Millisecond + time.Duration(len(parts))*timePerFile
+	ctx, a.cancel = context.WithTimeout(context.WithoutCancel(ctx), stageTimeout+a.transferTime)
+	a.finished = make(chan int, topology.ReplicaCount)
 	var runningCount atomic.Int32
 	runningCount.Store(topology.ReplicaCount)
-	transfer := func(replica int) {
-		results <- stageResult{replica, c.sendParts(transferContext, nodes[replica].Name, attempt.request, parts)}
-		attempt.transfers[replica].Done()
-		if runningCount.Add(-1) == 0 {
-			cancel()
-			if release != nil {
-				release()
+	for replica, node := range a.nodes {
+		t := &a.transfers[replica]
+		t.done = make(chan struct{})
+		cores.Go(func() {
+			if t.err = a.sendParts(ctx, node.Name, t.prefix, a.request, parts); t.err == nil {
+				a.getPendingTransfers(node.Name).succeededAt.Store(time.Now().UnixNano())
 			}
+			close(t.done)
+			a.finished <- replica
+			if runningCount.Add(-1) == 0 {
+				if a.cancel(); release != nil {
+					release()
+				}
+			}
+		})
+	}
+}
+
+// waitForQuorum returns nil once two replicas have made the parts durable.
+func (a *stagedAttempt) waitForQuorum(ctx context.Context) error {
+	for a.holders.Len() < quorumSize {
+		if err := a.waitForTransfer(ctx); err != nil {
+			return err
 		}
-	}
-	for replica := range nodes {
-		attempt.transfers[replica].Add(1)
-		cores.Go(func() { transfer(replica) })
-	}
-	var failures []string
-	var hasAnswered [topology.ReplicaCount]bool
-	for successCount := 0; successCount < 2; {
-		select {
-		case result := <-results:
-			hasAnswered[result.replica] = true
-			if result.err == nil {
-				successCount++
-				continue
-			}
-			failures = append(failures, fmt.Sprintf("%s: %v", nodes[result.replica].Name, result.err))
-			if len(failures) == 2 {
-				time.AfterFunc(unstageTimeout/2, cancel) // The handler of a canceled transfer could write after the deletion.
-				return errors.New(strings.Join(failures, "; "))
-			}
-		case <-ctx.Done():
-			cancel()
-			return ctx.Err()
-		}
-	}
-	insertstage.Store.Record(startTime, attempt.insertCount, attempt.isBackfill)
-	if len(failures) == 0 {
-		defer insertstage.ThirdReplica.Record(time.Now(), attempt.insertCount, attempt.isBackfill)
-		lastReplica := slices.Index(hasAnswered[:], false)
-		c.trackPendingTransfer(c.getPendingTransfers(nodes[lastReplica].Name), sizeBytes, attempt.isBackfill, results, time.AfterFunc(pendingTransferTimeout+transferTime, cancel))
 	}
 	return nil
 }
 
-// trackPendingTransfer accounts for the third transfer until it ends, and applies the backpressure.
-func (c *Client) trackPendingTransfer(state *pendingTransfers, sizeBytes int64, isBackfill bool, results <-chan stageResult, timeout *time.Timer) {
-	isBehind := state.pendingBytes.Add(sizeBytes)-sizeBytes > backpressureBytes
-	done := make(chan struct{})
-	go func() {
-		<-results
-		timeout.Stop()
-		state.pendingBytes.Add(-sizeBytes)
-		close(done)
-	}()
-	if isBackfill && isBehind && time.Since(time.Unix(0, state.succeededAt.Load())) < backpressureDelay {
+// waitForTransfer takes the next transfer that ends. It fails if no quorum can be reached any more.
+func (a *stagedAttempt) waitForTransfer(ctx context.Context) error {
+	select {
+	case replica := <-a.finished:
+		if a.transfers[replica].err == nil {
+			a.holders = a.holders.With(replica)
+			a.getPendingTransfers(a.nodes[replica].Name).quorumAt.Store(time.Now().UnixNano())
+			return nil
+		}
+		if a.failed = a.failed.With(replica); a.failed.Len() < quorumSize {
+			return nil
+		}
+	case <-ctx.Done():
+		a.cancel()
+		return ctx.Err()
+	}
+	time.AfterFunc(unstageTimeout/2, a.cancel) // The handler of a canceled transfer could write after the deletion.
+	var failures []string
+	for replica, node := range a.nodes {
+		if a.failed.Has(replica) {
+			failures = append(failures, fmt.Sprintf("%s: %v", node.Name, a.transfers[replica].err))
+		}
+	}
+	return errors.New(strings.Join(failures, "; "))
+}
+
+// trackPendingTransfers follows the commit. It accounts for each running transfer until that ends, and applies the backpressure.
+func (a *stagedAttempt) trackPendingTransfers(appliesBackpressure bool) {
+	var slowest <-chan struct{}
+	for replica, node := range a.nodes {
+		done, state := a.transfers[replica].done, a.getPendingTransfers(node.Name)
 		select {
 		case <-done:
+			continue
+		default:
+		}
+		if isBehind := state.pendingBytes.Add(a.sizeBytes)-a.sizeBytes > backpressureBytes; isBehind && state.hasRecentSuccess() {
+			slowest = done
+		}
+		timeout := time.AfterFunc(pendingTransferTimeout+a.transferTime, a.cancel)
+		go func() {
+			<-done
+			timeout.Stop()
+			state.pendingBytes.Add(-a.sizeBytes)
+		}()
+	}
+	if appliesBackpressure && slowest != nil {
+		select {
+		case <-slowest:
 		case <-time.After(backpressureDelay):
 		}
 	}
 }
 
-func (c *Client) sendParts(ctx context.Context, nodeName string, request *StageRequest, parts []Part) error {
-	state := c.getPendingTransfers(nodeName)
-	if pendingBytes := state.pendingBytes.Load(); pendingBytes > maxPendingBytes && time.Since(time.Unix(0, state.succeededAt.Load())) > backpressureDelay {
-		return fmt.Errorf("%d bytes of earlier parts are pending, above maxPendingBytes (%d)", pendingBytes, maxPendingBytes)
+// sendParts returns nil once nodeName has made parts durable. prefix can be nil.
+func (c *Client) sendParts(ctx context.Context, nodeName string, prefix *prefixTransfer, request *StageRequest, parts []Part) error {
+	if prefix != nil {
+		if isAnnounced, err := prefix.complete(ctx, request, parts); isAnnounced {
+			return err
+		}
+	}
+	if state := c.getPendingTransfers(nodeName); state.isStalled() {
+		return fmt.Errorf("%d bytes of earlier parts are pending, above maxPendingBytes (%d)", state.pendingBytes.Load(), maxPendingBytes)
 	}
 	stream, err := c.openStageStream(ctx, nodeName, request)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	for _, part := range parts {
-		if part.File != nil {
-			_, err = io.CopyBuffer(stream, io.NewSectionReader(part.File, 0, part.SizeBytes), make([]byte, 256<<10))
-		} else {
-			_, err = stream.Write(part.Data)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if err := stream.Wait(); err != nil {
-		return err
-	}
-	state.succeededAt.Store(time.Now().UnixNano())
-	return nil
+	return sendAndWait(stream, parts)
 }
 
 // unstage deletes the files of attempts, none of which was logged, so that a history from part files does not replay them.
@@ -176,7 +263,7 @@ func (c *Client) unstage(ctx context.Context, shard int, attempts []*stagedAttem
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stageTimeout)
 			defer cancel()
 			for _, attempt := range attempts {
-				attempt.transfers[replica].Wait()
+				<-attempt.transfers[replica].done
 				if err := c.sendUnstageRequest(ctx, nodes[replica].Name, attempt.request); err != nil {
 					return err
 				}

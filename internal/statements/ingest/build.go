@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"context"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -32,8 +33,8 @@ type partSource struct {
 	result   shard.Part
 }
 
-// buildParts builds one part for each partition of the selected rows.
-func (s *Service) buildParts(requests []*commitRequest, selections []shard.Selection) ([]shard.Part, func(), error) {
+// buildParts builds one part for each partition of the selected rows. ctx is that of shard.InsertRequest.Build.
+func (s *Service) buildParts(ctx context.Context, requests []*commitRequest, selections []shard.Selection) ([]shard.Part, func(), error) {
 	sources := map[string]*partSource{}
 	for _, selection := range selections {
 		request := requests[selection.Block]
@@ -61,6 +62,9 @@ func (s *Service) buildParts(requests []*commitRequest, selections []shard.Selec
 	}
 	builder := part.AcquireBuilder() // It is not reused after a failure, which can be a panic.
 	builder.AllowsInline = len(sources) >= minInlinePartCount && s.config.FormatVersion.Get() >= clusterformat.Version4
+	if len(sources) > 0 && s.config.FormatVersion.Get() >= clusterformat.Version5 {
+		builder.SetPrefixReporter(shard.GetPrefixReporter(ctx))
+	}
 	for _, id := range slices.Sorted(maps.Keys(sources)) {
 		source, start := sources[id], 0
 		if last := len(buffers) - 1; last >= 0 && source.result.RowCount <= maxSharedBufferRows && len(*buffers[last]) < sharedBufferBytes {
@@ -74,8 +78,7 @@ func (s *Service) buildParts(requests []*commitRequest, selections []shard.Selec
 			data, err = builder.Build((*buffer)[:start], source.identity, part.CompressionAuto, source.blocks...)
 			return err
 		}); err != nil {
-			release()
-			return nil, nil, err
+			return nil, nil, err // The buffers are not reused, because a transfer can still read a prefix.
 		}
 		*buffer, source.result.Data = data, data[start:]
 		parts = append(parts, source.result)

@@ -311,7 +311,7 @@ func TestPartsAreInlineOnlyAfterFinalization(t *testing.T) {
 			block := &column.Block{RowCount: 1, Vectors: []column.Vector{column.NewFixed(id)}}
 			request.partitions = append(request.partitions, &partitionRows{id: fmt.Sprint(id), blocks: []*column.Block{block}})
 		}
-		parts, release, err := service.buildParts([]*commitRequest{request}, []shard.Selection{{}})
+		parts, release, err := service.buildParts(t.Context(), []*commitRequest{request}, []shard.Selection{{}})
 		require.NoError(t, err)
 		var description strings.Builder
 		require.NoError(t, part.Describe(&description, bytes.NewReader(parts[0].Data), int64(len(parts[0].Data))))

@@ -42,7 +42,7 @@ func (s *Service) saveBatch(requests []*commitRequest) {
 		if requests[0] == first { // The repeated requests run concurrently.
 			defer func(startTime time.Time) { first.buildTime = time.Since(startTime) }(time.Now())
 		}
-		return s.buildParts(requests, selections)
+		return s.buildParts(ctx, requests, selections)
 	}
 	// An entry has one verdict for each block ID, and a request must not get that of another which was left out.
 	hasBlockID := make(map[schema.BlockID]bool, len(requests))

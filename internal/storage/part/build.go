@@ -112,8 +112,12 @@ func (b *Builder) Release() {
 	idleBuilders.Put(b)
 }
 
+// SetPrefixReporter makes the next Build call report with each longer start of the part whose bytes are final.
+func (b *Builder) SetPrefixReporter(report func(prefix []byte)) { b.writer.reportPrefix = report }
+
 // Build is BuildWithCompression.
 func (b *Builder) Build(buffer []byte, identity Identity, compression Compression, blocks ...*column.Block) ([]byte, error) {
+	defer b.SetPrefixReporter(nil)
 	if b.table != identity.Table {
 		b.table, b.schemas = identity.Table, [2]*encodedSchema{}
 		b.emptyVectors = column.MapSlice(b.table.Columns, func(definition schema.Column) column.Vector { return column.NewVector(definition.Type) })
