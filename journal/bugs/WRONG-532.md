@@ -19,7 +19,9 @@ had stopped because only the source was at hand. The plan uses only functions of
 | Record the types of the target in the source | It needs a stored field, which the views of v0.4 lack. |
 | Sum floats instead | It rounds the present totals between 2^53 and 2^63 differently. |
 
-**Cost.** One more state for each such sum; not measured. The upgrade computes the cached states of those views again. A sum that wraps within one insert is exact too, where ClickHouse wraps it.
+**Cost.** One more state for each such sum. `sum(u) / 1000` over 10 million unarchived rows and 1,000 keys, on 2 cores of a shared machine, as the fastest of 15 reads in three
+alternating pairs: 32, 36 and 29 ms before and 44, 45 and 37 ms after from the rows, and 3.6, 4.1 and 3.1 ms before and 4.8, 5.7 and 4.2 ms after from the cache.
+The upgrade computes the cached states of those views again. A sum that wraps within one insert is exact too, where ClickHouse wraps it.
 A total that exceeds its `Decimal` column fails reads and archives.
 
 **What remains.** Nothing repairs a wrapped total that an archive has stored, or can tell it from a true one.

@@ -23,4 +23,4 @@ waits for the homes of the other views' tokens, as it does without the queue. Ot
 
 **What remains.** Nothing records a view that was dropped before cluster format version 5, and a target remembers 128 views.
 
-**Tests.** `TestNullTableHasOrdinaryIdentity/dropped`, `TestRowThatMovedBetweenViewsIsNotQueuedAgain`.
+**Tests.** `TestNullTableHasOrdinaryIdentity/dropped`, `TestStatementsOnThreeShards/siblings`, `TestRowThatMovedBetweenViewsIsNotQueuedAgain`.

@@ -129,3 +129,15 @@ func testCopiesAfterDropOfBackedUpTable(origin, second, _ *fixture, _ string) {
 		second.requireResult("SELECT count() FROM dropped.t", "29")
 	}
 }
+
+// WRONG-571: the scope of a dropped view follows its Null table to the new name.
+func testRestoredNullTableKnowsDroppedView(f *fixture) {
+	const insert = "INSERT INTO %s.input SETTINGS insert_deduplication_token = 'batch' VALUES (7)"
+	f.runStatements("CREATE TABLE siblings.input (id UInt8) ENGINE = Null", "CREATE TABLE siblings.events (id UInt8) ORDER BY id",
+		"CREATE MATERIALIZED VIEW siblings.low TO siblings.events AS SELECT id FROM siblings.input WHERE id < 5",
+		"CREATE MATERIALIZED VIEW siblings.high TO siblings.events AS SELECT id FROM siblings.input WHERE id >= 5",
+		fmt.Sprintf(insert, "siblings"), "DROP VIEW siblings.high", "ALTER TABLE siblings.low MODIFY QUERY SELECT id FROM siblings.input",
+		"BACKUP DATABASE siblings TO File('siblings')", "RESTORE DATABASE siblings AS restored_siblings FROM File('siblings')")
+	f.requireError(fmt.Sprintf(insert, "restored_siblings"), errcode.IncorrectData, "have changed since")
+	f.requireResult("SELECT count() FROM restored_siblings.events", "1")
+}
