@@ -77,7 +77,7 @@ func TestQueryFloodIsRefusedBeforeFanOutAndSparesInsertsAndDDL(t *testing.T) {
 	stopClients()
 	clients.Wait()
 
-	// A refusal after the fan-out needs a wait of 30 s, and a further attempt a stall. Only a very busy machine has those.
+	// A refusal after the fan-out needs the overflow of a queue, and a further attempt a stall.
 	countOutcomes := func(series string) (count float64) {
 		for _, node := range cluster.Nodes {
 			count += readMetric(t, node, series)
@@ -85,7 +85,7 @@ func TestQueryFloodIsRefusedBeforeFanOutAndSparesInsertsAndDDL(t *testing.T) {
 		return count
 	}
 	const ownFragmentCount = 10 // Of the statements above.
-	excusedCount := ownFragmentCount + countOutcomes(`lodestone_refused_queries_total{stage="timeout"}`) + countOutcomes("lodestone_fragment_retries_total")
+	excusedCount := ownFragmentCount + countOutcomes(`lodestone_refused_queries_total{stage="queue"}`) + countOutcomes("lodestone_fragment_retries_total")
 	if count := countFragments() - firstFragmentCount; answeredCount.Load() == 0 || count > float64(answeredCount.Load())+excusedCount {
 		t.Errorf("shard 2 has run %v fragments for %d answered and %d refused queries, expected none for a refused one", count, answeredCount.Load(), refusedCount.Load())
 	}

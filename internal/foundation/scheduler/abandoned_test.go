@@ -12,7 +12,7 @@ import (
 
 func TestAbandonedWorkersAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		task := New(1).NewQuery(time.Now())
+		task := New(1).NewQuery(time.Now(), 0)
 		ctx, cancel := context.WithCancel(t.Context())
 		var finishLast func()
 		for range maxAbandonedWorkers {

@@ -17,7 +17,7 @@ const (
 	// backfillPeriod is the time constant of the moving average of the backfills' slot time.
 	backfillPeriod = 2 * time.Second
 	// burstTimePerSlot is the capacity of the bucket.
-	burstTimePerSlot = 2 * time.Second
+	burstTimePerSlot = time.Second
 	// maxCostPerSlot bounds the cost of one query, so that a long one does not delay the start of others. The weights govern the rest.
 	maxCostPerSlot = 50 * time.Millisecond
 	// Cores that other threads or processes saturate show as a late timer. Each query then also pays for wakeupsPerQuery times the
@@ -25,8 +25,8 @@ const (
 	toleratedWakeupDelay, wakeupsPerQuery = 2 * time.Millisecond, 16
 	// maxWakeupSample limits the effect of a pause of the process.
 	maxWakeupSample = 25 * time.Millisecond
-	// averageLength is the inverse of the weight of a sample in a moving average.
-	averageLength = 16
+	// averageLength is the inverse of the weight of a sample in a moving average. That of the wakeup delay has to follow a flood at once.
+	averageLength, wakeupAverageLength = 16, 4
 )
 
 // budget is guarded by Scheduler.mutex.
@@ -76,7 +76,7 @@ func (b *budget) settle(query *queryState) {
 }
 
 func (b *budget) recordWakeupDelay(delay time.Duration) {
-	b.wakeupDelay += (min(max(delay, 0), maxWakeupSample) - b.wakeupDelay) / averageLength
+	b.wakeupDelay += (min(max(delay, 0), maxWakeupSample) - b.wakeupDelay) / wakeupAverageLength
 }
 
 // AddOverhead charges a query for CPU time that it uses outside the slots, such as that of its messages.

@@ -29,7 +29,6 @@ type overloadDetector struct {
 	// The queue has been intolerable at these times, and not for burstInterval before the first.
 	firstExcessTime, lastExcessTime time.Time
 	threshold                       float64
-	isSevere                        bool // Even a burst would not explain the queue.
 }
 
 func (d *overloadDetector) recordFirstWaiter(now time.Time) {
@@ -43,30 +42,37 @@ func (d *overloadDetector) recordStart(now time.Time, hasQueue bool) {
 	d.intervalStartTime, d.hasQueue = now, hasQueue
 }
 
-func (d *overloadDetector) update(now time.Time, waitingCount int) {
-	if d.threshold, d.isSevere = 0, false; waitingCount <= minToleratedCount {
-		return
+// update returns how many of the waiting queries must be refused. That is 0 unless more have arrived than a burst has, before
+// the coordinators knew the threshold. They would otherwise keep it at its maximum long after the flood.
+func (d *overloadDetector) update(now time.Time, waitingCount int) (evictionCount int) {
+	if d.threshold = 0; waitingCount <= minToleratedCount {
+		return 0
 	}
 	interval := max(d.startInterval, now.Sub(d.intervalStartTime)/averageLength, 10*time.Microsecond)
 	countStarts := func(period time.Duration) float64 { return float64(period) / float64(interval) }
 	excessCount := float64(waitingCount) - max(countStarts(toleratedDelay), min(toleratedCount, countStarts(toleratedCountDelay)), minToleratedCount)
 	if excessCount <= 0 {
-		return
+		return 0
 	}
 	if now.Sub(d.lastExcessTime) > burstInterval {
 		d.firstExcessTime = now
 	}
 	responseCount := max(countStarts(responseTime), minResponseCount)
-	d.lastExcessTime, d.isSevere = now, excessCount > 2*burstCount+maxThreshold*responseCount
-	if excessCount > burstCount || now.Sub(d.firstExcessTime) > burstPeriod {
-		d.threshold = min(excessCount/responseCount, maxThreshold)
+	if d.lastExcessTime = now; excessCount > burstCount {
+		d.firstExcessTime = time.Time{} // It is no burst.
 	}
+	if excessCount > max(burstCount, maxThreshold*responseCount) {
+		evictionCount = int(excessCount - maxThreshold/2*responseCount)
+	}
+	if now.Sub(d.firstExcessTime) > burstPeriod {
+		d.threshold = min((excessCount-float64(evictionCount))/responseCount, maxThreshold)
+	}
+	return evictionCount
 }
 
-// GetThreshold returns the least priority that a new query needs on this node. It is 0 without overload. isSevere says that
-// coordinators do not apply it, so that this node has to.
-func (s *Scheduler) GetThreshold() (threshold float64, isSevere bool) {
+// GetThreshold returns the least priority that a new query needs on this node. It is 0 without overload.
+func (s *Scheduler) GetThreshold() float64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.overload.threshold, s.overload.isSevere
+	return s.overload.threshold
 }

@@ -16,7 +16,6 @@ import (
 // simulation is one replica of each shard, and coordinators that learn the highest threshold with a delay. Queries cost twice as much on
 // the first node, and their overhead equals their slot time.
 type simulation struct {
-	t          *testing.T
 	nodes      []*Scheduler
 	slotTime   time.Duration
 	random     *rand.Rand
@@ -27,12 +26,13 @@ type simulation struct {
 	mutex        sync.Mutex
 	latencies    []time.Duration
 	refusedCount int
+	evictedCount int // Those of refusedCount that had been admitted.
 }
 
 const simulatedSlotCount = 2
 
 func startSimulation(t *testing.T, shardCount int, slotTime time.Duration, hasBackfill bool) *simulation {
-	m := &simulation{t: t, slotTime: slotTime, random: rand.New(rand.NewPCG(1, 2))}
+	m := &simulation{slotTime: slotTime, random: rand.New(rand.NewPCG(1, 2))}
 	var loops sync.WaitGroup
 	t.Cleanup(loops.Wait)
 	for range shardCount {
@@ -53,8 +53,7 @@ func startSimulation(t *testing.T, shardCount int, slotTime time.Duration, hasBa
 		for ; t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
 			highest := 0.0
 			for _, s := range m.nodes {
-				threshold, _ := s.GetThreshold()
-				highest = max(highest, threshold)
+				highest = max(highest, s.GetThreshold())
 			}
 			time.Sleep(50 * time.Millisecond)
 			m.threshold.Store(math.Float64bits(highest))
@@ -65,8 +64,10 @@ func startSimulation(t *testing.T, shardCount int, slotTime time.Duration, hasBa
 }
 
 func (m *simulation) runQuery(priority float64) {
-	ownThreshold, _ := m.nodes[m.queryCount.Add(1)%int64(len(m.nodes))].GetThreshold()
+	ownThreshold := m.nodes[m.queryCount.Add(1)%int64(len(m.nodes))].GetThreshold()
 	arrivalTime, isAdmitted := time.Now(), priority >= max(ownThreshold, math.Float64frombits(m.threshold.Load()))
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
 	var fragments sync.WaitGroup
 	for index := 0; index < len(m.nodes) && isAdmitted; index++ {
 		cost := m.slotTime
@@ -74,19 +75,28 @@ func (m *simulation) runQuery(priority float64) {
 			cost /= 2
 		}
 		fragments.Go(func() {
-			if err := runQuery(context.Background(), m.nodes[index], arrivalTime, cost, cost); err != nil {
-				m.t.Errorf("an admitted query failed with %v", err)
+			if runQuery(ctx, m.nodes[index], arrivalTime, priority, cost, cost) != nil {
+				cancel()
 			}
 		})
 	}
 	fragments.Wait()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if isAdmitted {
+	if ctx.Err() != nil {
+		m.evictedCount++
+	}
+	if isAdmitted && ctx.Err() == nil {
 		m.latencies = append(m.latencies, time.Since(arrivalTime))
 	} else {
 		m.refusedCount++
 	}
+}
+
+func (m *simulation) countEvictions() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.evictedCount
 }
 
 // sendQueries returns the sorted latencies of the queries that have ended meanwhile, and the count of refusals.
@@ -111,11 +121,11 @@ func TestFloodIsAnsweredAtCapacityAndEnds(t *testing.T) {
 		maxLatency, recoveryTime time.Duration
 	}{
 		{8, 2 * time.Millisecond, true, 100, 10, 3 * time.Second, 2 * time.Second},
-		{2, 2 * time.Millisecond, true, 100, 2, 2 * time.Second, 2 * time.Second},
+		{2, 2 * time.Millisecond, true, 100, 2.5, 3 * time.Second, 2 * time.Second},
 		{2, 2 * time.Millisecond, true, 100, 50, 4 * time.Second, 3 * time.Second},
 		{40, 25 * time.Millisecond, true, 8, 10, 6 * time.Second, 4 * time.Second},
 		{2, 4 * time.Millisecond, false, 500, 10, 3 * time.Second, 2 * time.Second},
-		{2, 100 * time.Millisecond, false, 20, 10, 6 * time.Second, 3 * time.Second},
+		{2, 100 * time.Millisecond, false, 20, 10, 7 * time.Second, 5 * time.Second},
 		{1, time.Second, false, 2, 10, 30 * time.Second, 20 * time.Second},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
@@ -124,12 +134,16 @@ func TestFloodIsAnsweredAtCapacityAndEnds(t *testing.T) {
 				m := startSimulation(t, c.shardCount, c.slotTime, c.hasBackfill)
 				defer m.queries.Wait()
 				duration := max(time.Duration(300/c.capacity*float64(time.Second)), 6*time.Second)
-				m.sendQueries(c.factor*c.capacity, 2*duration)
+				m.sendQueries(c.factor*c.capacity, duration)
+				firstEvictedCount := m.countEvictions()
 				latencies, _ := m.sendQueries(c.factor*c.capacity, duration)
 				ratio := float64(len(latencies)) / duration.Seconds() / c.capacity
 				t.Logf("answered %.2f of the capacity; latency %v to %v", ratio, latencies[0], latencies[len(latencies)-1])
 				if ratio < 0.93 || ratio > 1.07 || latencies[len(latencies)-1] > c.maxLatency {
 					t.Errorf("expected the capacity, within %v", c.maxLatency)
+				}
+				if count := m.countEvictions() - firstEvictedCount; count > 0 {
+					t.Errorf("%d admitted queries have failed after the beginning of the flood", count)
 				}
 				m.sendQueries(c.capacity/4, c.recoveryTime)
 				if _, refusedCount := m.sendQueries(c.capacity/4, duration); refusedCount > 0 {

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -9,7 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
-// A query waits in one queue before it costs anything, and is never refused once it has left that. It leaves while few others
+// A query waits in one queue before it costs anything, and is never refused once it has started. It starts while few others
 // compete for the slots, and while queries are within their budget (budget.go). So under overload the wait is in this queue,
 // where its length decides the refusals (overload.go), and not in the kernel, where inserts and heartbeats would share it.
 
@@ -38,61 +39,64 @@ type queryQueue struct {
 // queryState is the part of a Task that only a query has.
 type queryState struct {
 	arrivalTime, lastActiveTime time.Time
-	started                     chan struct{} // Closed at the start.
-	isFinished                  bool
+	priority                    float64
+	dequeued                    chan struct{} // Closed at the start, or after isEvicted is set.
+	isEvicted                   bool
 	// cost is what the budget has been charged, apart from prepaidCost.
 	cost, prepaidCost time.Duration
 }
 
 // NewQuery returns the task of all work of this node for one query, which reached its coordinator at arrivalTime. Older queries
 // start first, so all shards run them in the same order. The caller must call Finish.
-func (s *Scheduler) NewQuery(arrivalTime time.Time) *Task {
-	return &Task{scheduler: s, class: ShortQuery, query: &queryState{arrivalTime: arrivalTime}}
+func (s *Scheduler) NewQuery(arrivalTime time.Time, priority float64) *Task {
+	return &Task{scheduler: s, class: ShortQuery, query: &queryState{arrivalTime: arrivalTime, priority: priority}}
 }
 
 // NewStatement is NewQuery on the coordinator. It precedes the fragments of other coordinators. Otherwise the backlog of each shard would
 // be spread over the queues of all coordinators, and none would see its length.
-func (s *Scheduler) NewStatement(arrivalTime time.Time) *Task {
-	return s.NewQuery(arrivalTime.Add(-time.Hour))
+func (s *Scheduler) NewStatement(arrivalTime time.Time, priority float64) *Task {
+	return s.NewQuery(arrivalTime.Add(-time.Hour), priority)
 }
 
 // WaitForStart returns when the query may begin its work. It calls onWait first if it has to wait. It fails with ErrOverloaded after
-// startTimeout. It does nothing after its first success, or for a task that is not from NewQuery.
+// startTimeout, or if the queue overflows with higher priorities. It does nothing after its first success, or for a task that is not from NewQuery.
 func (t *Task) WaitForStart(ctx context.Context, onWait func()) error {
 	if t.query == nil {
 		return nil
 	}
-	started := t.enqueue()
+	dequeued := t.enqueue()
 	select {
-	case <-started:
-		return nil
+	case <-dequeued:
 	default:
 		onWait()
+		select {
+		case <-dequeued:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(startTimeout):
+			return ErrOverloaded
+		}
 	}
-	select {
-	case <-started:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(startTimeout):
+	if t.query.isEvicted {
 		return ErrOverloaded
 	}
+	return nil
 }
 
-func (t *Task) enqueue() (started <-chan struct{}) {
+func (t *Task) enqueue() (dequeued <-chan struct{}) {
 	s, q := t.scheduler, &t.scheduler.queries
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if t.query.started == nil && !t.query.isFinished {
+	if t.query.dequeued == nil {
 		now := time.Now()
-		if t.query.started = make(chan struct{}); len(q.waiting) == 0 {
+		if t.query.dequeued = make(chan struct{}); len(q.waiting) == 0 {
 			s.overload.recordFirstWaiter(now)
 		}
 		index := sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].query.arrivalTime.After(t.query.arrivalTime) })
 		q.waiting = slices.Insert(q.waiting, index, t)
 		s.dispatch(now)
 	}
-	return t.query.started
+	return t.query.dequeued
 }
 
 // Finish ends a task of NewQuery. Its workers can outlive it. It does nothing for any other task.
@@ -103,12 +107,11 @@ func (t *Task) Finish() {
 	s, q := t.scheduler, &t.scheduler.queries
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	t.query.isFinished = true
 	if index := slices.Index(q.started, t); index >= 0 {
 		q.started = slices.Delete(q.started, index, index+1)
 		s.budget.settle(t.query)
 		s.dispatch(time.Now())
-	} else if t.query.started != nil {
+	} else if t.query.dequeued != nil {
 		q.waiting = deleteFirst(q.waiting, t)
 	}
 }
@@ -123,10 +126,16 @@ func (s *Scheduler) startQueries(now time.Time) {
 			q.startedCount, q.lastStartTime, t.query.lastActiveTime = q.startedCount+1, now, now
 			s.budget.prepay(t.query)
 			s.overload.recordStart(now, len(q.waiting) > 0)
-			close(t.query.started)
+			close(t.query.dequeued)
 		}
 	}
-	s.overload.update(now, len(q.waiting))
+	if evictionCount := s.overload.update(now, len(q.waiting)); evictionCount > 0 {
+		for _, t := range slices.SortedFunc(slices.Values(q.waiting), func(a, b *Task) int { return cmp.Compare(a.query.priority, b.query.priority) })[:evictionCount] {
+			t.query.isEvicted = true
+			close(t.query.dequeued)
+		}
+		q.waiting = slices.DeleteFunc(q.waiting, func(t *Task) bool { return t.query.isEvicted })
+	}
 }
 
 func (s *Scheduler) countFreeQuerySlots(now time.Time) int {

@@ -13,8 +13,8 @@ import (
 )
 
 // runQuery waits for its start and for the confirmation of its snapshot, and then holds a slot for slotTime.
-func runQuery(ctx context.Context, s *Scheduler, arrivalTime time.Time, slotTime, overhead time.Duration) error {
-	task := s.NewQuery(arrivalTime)
+func runQuery(ctx context.Context, s *Scheduler, arrivalTime time.Time, priority float64, slotTime, overhead time.Duration) error {
+	task := s.NewQuery(arrivalTime, priority)
 	defer task.Finish()
 	if err := task.WaitForStart(ctx, func() {}); err != nil {
 		return err
@@ -38,7 +38,7 @@ func startLongQueries(t *testing.T, s *Scheduler, queryCount int, interval time.
 	t.Cleanup(queries.Wait)
 	for range queryCount {
 		queries.Go(func() {
-			if err := runQuery(t.Context(), s, time.Now(), time.Hour, 0); !errors.Is(err, context.Canceled) {
+			if err := runQuery(t.Context(), s, time.Now(), 0, time.Hour, 0); !errors.Is(err, context.Canceled) {
 				t.Errorf("a long query ended with error %v, expected %v", err, context.Canceled)
 			}
 		})
@@ -51,14 +51,14 @@ func TestLookupPassesLongAndBlockedQueries(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s := New(1)
 			for range 2 * minActiveQueries { // These never release their slots.
-				task := s.NewQuery(time.Now())
+				task := s.NewQuery(time.Now(), 0)
 				require.NoError(t, task.WaitForStart(t.Context(), func() {}))
 				require.NoError(t, task.NewWorker().Acquire(t.Context()))
 			}
 			time.Sleep(time.Second)
 			startLongQueries(t, s, queryCount, interval)
 			startTime := time.Now()
-			if err := runQuery(t.Context(), s, startTime, 5*time.Millisecond, 0); err != nil || time.Since(startTime) > 50*time.Millisecond {
+			if err := runQuery(t.Context(), s, startTime, 0, 5*time.Millisecond, 0); err != nil || time.Since(startTime) > 50*time.Millisecond {
 				t.Errorf("the lookup beside %d long queries ended after %v with error %v", queryCount, time.Since(startTime), err)
 			}
 		})
@@ -70,7 +70,7 @@ func TestQueriesStartByArrivalOrTimeOut(t *testing.T) {
 		s := New(1)
 		s.budget.refill(time.Now())
 		s.budget.debt = burstTimePerSlot + time.Duration(idleQueryShare*float64(startTimeout+time.Second))
-		if err := runQuery(t.Context(), s, time.Now(), 0, 0); !errors.Is(err, ErrOverloaded) {
+		if err := runQuery(t.Context(), s, time.Now(), 0, 0, 0); !errors.Is(err, ErrOverloaded) {
 			t.Fatalf("error %v, expected %v", err, ErrOverloaded)
 		}
 		s.budget.meanCost = time.Second // So the starts are apart.
@@ -78,7 +78,7 @@ func TestQueriesStartByArrivalOrTimeOut(t *testing.T) {
 		order := make(chan int, 3)
 		for _, age := range []int{2, 3, 1} {
 			queries.Go(func() {
-				if s.NewQuery(time.Now().Add(-time.Duration(age)*time.Second)).WaitForStart(t.Context(), func() {}) == nil {
+				if s.NewQuery(time.Now().Add(-time.Duration(age)*time.Second), 0).WaitForStart(t.Context(), func() {}) == nil {
 					order <- age
 				}
 			})
@@ -93,7 +93,7 @@ func TestQueriesStartByArrivalOrTimeOut(t *testing.T) {
 func TestComputingWorkerKeepsItsSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := New(1)
-		worker := s.NewQuery(time.Now()).NewComputingWorker()
+		worker := s.NewQuery(time.Now(), 0).NewComputingWorker()
 		require.NoError(t, worker.Acquire(t.Context()))
 		time.Sleep(time.Second)
 		if load := s.GetLoad(LongQuery); load.RunningCount != 1 {
@@ -111,7 +111,7 @@ func TestLateTimerSlowsStarts(t *testing.T) {
 			s.mutex.Lock()
 			s.budget.recordWakeupDelay(time.Second)
 			s.mutex.Unlock()
-			require.NoError(t, runQuery(t.Context(), s, time.Now(), time.Millisecond, 0))
+			require.NoError(t, runQuery(t.Context(), s, time.Now(), 0, time.Millisecond, 0))
 		}
 		if startCount < 200 || startCount > 1000 {
 			t.Errorf("%d queries have started, expected about 500 in place of 5,000", startCount)

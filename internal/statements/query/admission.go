@@ -18,7 +18,7 @@ import (
 // This file refuses queries under overload. Only the coordinator does so, before the fan-out: it compares the priority of the query
 // with the highest threshold (see package scheduler) of the nodes that run its fragments. The last report of a fragment has that
 // threshold, but a coordinator that refuses most queries gets few reports. So the node with the highest one also announces it.
-// A replica refuses only if its queue shows that coordinators ignore it, and all replicas then refuse the same priorities.
+// A replica refuses only if its queue overflows before the coordinators know, and all replicas then refuse the lowest priorities.
 
 const (
 	// A node checks at announcementInterval whether its threshold has changed by announcementStep, and repeats it at renewalInterval.
@@ -41,7 +41,7 @@ const (
 var thresholdMethod = peer.NewMethod[announcement, struct{}]("query.threshold")
 
 func init() {
-	for _, stage := range []string{"parse", "plan", "fragment", "timeout"} {
+	for _, stage := range []string{"parse", "plan", "queue"} {
 		refusedMetric.WithLabelValues(stage)
 	}
 }
@@ -114,8 +114,7 @@ func (x *thresholdExchange) listSubscribers() (nodeNames []string) {
 
 // GetThreshold returns the least priority that a query of this node needs. The share of admitted queries is exp(-threshold).
 func (e *Executor) GetThreshold() float64 {
-	own, _ := e.scheduler.GetThreshold()
-	return max(own, e.thresholds.getHighest())
+	return max(e.scheduler.GetThreshold(), e.thresholds.getHighest())
 }
 
 // admit compares the priority of a statement with the threshold, once.
@@ -139,7 +138,7 @@ func (e *Executor) AdmitAndParse(ctx context.Context, parse func() error) (admis
 	if err := e.admit(&admission, "parse"); err != nil {
 		return Admission{}, err
 	}
-	task := e.scheduler.NewStatement(admission.arrivalTime)
+	task := e.scheduler.NewStatement(admission.arrivalTime, admission.Priority)
 	defer task.Finish()
 	if err := e.waitForStart(ctx, task, func() {}); err != nil {
 		return Admission{}, err
@@ -158,15 +157,15 @@ func (e *Executor) newTask(s *session) *scheduler.Task {
 		return e.scheduler.NewTask(scheduler.WriteQuery, time.Time{})
 	}
 	if s.Coordinator == e.node.Name {
-		return e.scheduler.NewStatement(s.Admission.arrivalTime)
+		return e.scheduler.NewStatement(s.Admission.arrivalTime, s.Admission.Priority)
 	}
-	return e.scheduler.NewQuery(s.Admission.arrivalTime)
+	return e.scheduler.NewQuery(s.Admission.arrivalTime, s.Admission.Priority)
 }
 
 func (e *Executor) waitForStart(ctx context.Context, task *scheduler.Task, onWait func()) error {
 	err := task.WaitForStart(ctx, func() { onWait(); e.startAnnouncements() })
 	if err != nil && ctx.Err() == nil {
-		refusedMetric.WithLabelValues("timeout").Inc()
+		refusedMetric.WithLabelValues("queue").Inc()
 	}
 	return err
 }
@@ -195,25 +194,17 @@ func (x *execution) runWithoutSlot(ctx context.Context, run func() error) error 
 	return x.planner.Acquire(ctx)
 }
 
-// admitFragment subscribes the coordinator of f, and refuses f if that has not applied this node's threshold.
-func (e *Executor) admitFragment(f *fragment) error {
-	f.Session.Admission.arrivalTime = time.Now().Add(-f.Age)
-	if f.Source.Table == nil || f.Session.IsForWrite {
-		return nil
-	}
-	threshold, isSevere := e.scheduler.GetThreshold()
-	if coordinator := f.Session.Coordinator; coordinator == "" { // 81409328 knows no threshold. Its statements need one priority too.
-		f.Session.Admission.Priority, isSevere = rand.New(rand.NewPCG(uint64(f.Session.Now.UnixNano()), 0)).ExpFloat64(), true
-	} else if coordinator != e.node.Name {
+// registerFragment completes the admission of f, and subscribes its coordinator to announcements.
+func (e *Executor) registerFragment(f *fragment) {
+	s := &f.Session
+	s.Admission.arrivalTime = time.Now().Add(-f.Age)
+	if s.Coordinator == "" { // 81409328 sends no priority, but all shards must use the same.
+		s.Admission.Priority = rand.New(rand.NewPCG(uint64(s.Now.UnixNano()), 0)).ExpFloat64()
+	} else if f.Source.Table != nil && !s.IsForWrite && s.Coordinator != e.node.Name {
 		e.thresholds.mutex.Lock()
-		e.thresholds.subscribers[coordinator] = time.Now()
-		e.thresholds.mutex.Unlock()
+		defer e.thresholds.mutex.Unlock()
+		e.thresholds.subscribers[s.Coordinator] = time.Now()
 	}
-	if isSevere && f.Exchange == nil && f.Session.Admission.Priority < threshold {
-		refusedMetric.WithLabelValues("fragment").Inc()
-		return scheduler.ErrOverloaded
-	}
-	return nil
 }
 
 // startAnnouncements is called whenever a query has to wait.
@@ -221,7 +212,7 @@ func (e *Executor) startAnnouncements() {
 	x := &e.thresholds
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if threshold, _ := e.scheduler.GetThreshold(); threshold > 0 && !x.isAnnouncing {
+	if e.scheduler.GetThreshold() > 0 && !x.isAnnouncing {
 		x.isAnnouncing = true
 		go e.runAnnouncements()
 	}
@@ -233,7 +224,7 @@ func (e *Executor) runAnnouncements() {
 	var announced float64
 	var announceTime time.Time
 	for {
-		threshold, _ := e.scheduler.GetThreshold()
+		threshold := e.scheduler.GetThreshold()
 		if time.Since(announceTime) >= thresholdLifetime {
 			announced = 0
 		}

@@ -17,15 +17,15 @@ import (
 
 const countQuery = "SELECT count() FROM ids"
 
-// overloadNode gives node a queue that never starts a query. With 2,000 entries the overload is severe, and has the highest threshold.
+// overloadNode gives node a queue that never starts a query. Its entries have the priority 1.
 func overloadNode(t *testing.T, node *testNode) (finish func()) {
 	s := scheduler.New(0)
 	node.executor.scheduler = s
 	ctx, cancel := context.WithCancel(t.Context())
 	var queries sync.WaitGroup
-	for range 2000 {
+	for range 200 {
 		queries.Go(func() {
-			task := s.NewQuery(time.Now())
+			task := s.NewQuery(time.Now(), 1)
 			defer task.Finish()
 			if task.WaitForStart(ctx, func() {}) == nil {
 				_ = task.NewWorker().Acquire(ctx)
@@ -34,7 +34,7 @@ func overloadNode(t *testing.T, node *testNode) (finish func()) {
 	}
 	finish = func() { cancel(); queries.Wait() }
 	t.Cleanup(finish)
-	waitUntil(t, "the overload is severe", func() bool { _, isSevere := s.GetThreshold(); return isSevere })
+	waitUntil(t, "the node is overloaded", func() bool { return s.GetThreshold() > 0 })
 	return finish
 }
 
@@ -93,7 +93,17 @@ func TestOverloadedReplicaAnnouncesItsThreshold(t *testing.T) {
 	coordinator, replica := c.nodes["s1r1"], c.nodes["s2r1"]
 	finish := overloadNode(t, replica)
 	// The coordinator knows no threshold yet. The refusal is final, although the other replicas are idle.
-	if err := coordinator.runWithPriority(t.Context(), 0); !errors.Is(err, scheduler.ErrOverloaded) {
+	var tasks []*scheduler.Task
+	result := make(chan error, 1)
+	go func() { result <- coordinator.runWithPriority(t.Context(), 0) }()
+	waitUntil(t, "the overflow of the queue evicts the fragment", func() bool {
+		task := replica.executor.scheduler.NewQuery(time.Now(), 1)
+		tasks = append(tasks, task)
+		ended, cancel := context.WithCancel(t.Context())
+		_ = task.WaitForStart(ended, cancel)
+		return len(result) > 0
+	})
+	if err := <-result; !errors.Is(err, scheduler.ErrOverloaded) {
 		t.Fatalf("error %v, expected %v", err, scheduler.ErrOverloaded)
 	}
 	replica.executor.startAnnouncements()
@@ -102,7 +112,9 @@ func TestOverloadedReplicaAnnouncesItsThreshold(t *testing.T) {
 	if threshold := c.nodes["s1r2"].executor.thresholds.getHighest(); threshold != 0 {
 		t.Errorf("threshold %v on a node that does not use the replica, expected 0", threshold)
 	}
-	finish()
+	for finish(); len(tasks) > 0; tasks = tasks[1:] {
+		tasks[0].Finish()
+	}
 	waitUntil(t, "the threshold has ended", func() bool { return coordinator.executor.GetThreshold() == 0 })
 }
 

@@ -126,7 +126,7 @@ func TestComputingReplicaReportsProgress(t *testing.T) {
 	c := startItemCluster(t)
 	c.network.RestartNode(t, "s2r1")
 	fragmentMethod.Handle(c.network.Servers["s2r1"], func(ctx context.Context, f *fragment, _ *peer.Stream) error {
-		run := c.nodes["s2r1"].executor.newFragmentRun(ctx, f, operator.NewMemory(nil, "", 0), scheduler.Default.NewQuery(time.Now()))
+		run := c.nodes["s2r1"].executor.newFragmentRun(ctx, f, operator.NewMemory(nil, "", 0), scheduler.Default.NewQuery(time.Now(), 0))
 		_, err := run.run(ctx, func() error { return nil }, func(*column.Block, []column.Field) error {
 			first, second := run.getStatus(), run.getStatus()
 			return errcode.New(errcode.BadArguments, "has progress: %t", first != second)

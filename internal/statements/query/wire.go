@@ -127,8 +127,7 @@ func (r *reporter) send(message report, data []byte) error {
 func (r *reporter) sendLocked(message report, data []byte) error {
 	message.Status = r.run.getStatus()
 	if r.isQueued = message.Status.IsQueued; message.IsLast {
-		threshold, _ := r.run.executor.scheduler.GetThreshold()
-		message.Threshold = float32(threshold)
+		message.Threshold = float32(r.run.executor.scheduler.GetThreshold())
 	}
 	if message.Status.IsStarted {
 		message.Queue = r.run.queueReport.Swap(nil)
@@ -201,12 +200,7 @@ func (e *Executor) serveFragment(ctx context.Context, f *fragment, stream *peer.
 	if nodeName := e.findRedirect(f); nodeName != "" {
 		return stream.Send(report{IsLast: true, FasterReplica: nodeName})
 	}
-	if err := e.admitFragment(f); err != nil && f.Session.Coordinator == "" {
-		return err
-	} else if err != nil {
-		threshold, _ := e.scheduler.GetThreshold()
-		return stream.Send(report{IsLast: true, IsRefused: true, Threshold: float32(threshold)})
-	}
+	e.registerFragment(f)
 	task := e.newTask(&f.Session)
 	defer task.Finish()
 	task.AddOverhead(fragmentOverhead)

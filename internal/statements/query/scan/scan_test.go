@@ -27,7 +27,7 @@ func newStreamedRequest(t *testing.T, slots *scheduler.Scheduler, partCount, par
 	return Request{
 		Snapshot: &part.Snapshot{Table: table, Partitions: []*part.Partition{part.NewPartition("all", files)}},
 		Columns:  []plan.SourceColumn{{Field: column.Field{Name: "c1", Type: column.UInt32}, ID: 1}},
-		Output:   []string{"c1"}, Counters: &Counters{}, Task: slots.NewQuery(time.Now()), IsStreamed: true,
+		Output:   []string{"c1"}, Counters: &Counters{}, Task: slots.NewQuery(time.Now(), 0), IsStreamed: true,
 	}
 }
 
@@ -61,7 +61,7 @@ func countHeldSlots(slots *scheduler.Scheduler) int {
 func startEndlessScan(t *testing.T, slots *scheduler.Scheduler) {
 	var scans sync.WaitGroup
 	scans.Go(func() {
-		for worker := slots.NewQuery(time.Now()).NewWorker(); worker.Acquire(t.Context()) == nil; {
+		for worker := slots.NewQuery(time.Now(), 0).NewWorker(); worker.Acquire(t.Context()) == nil; {
 			time.Sleep(timeSlice)
 		}
 	})
