@@ -1,6 +1,9 @@
 package scheduler
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Each query has a random priority with the exponential distribution, and is refused if that is below the threshold of a node that it needs.
 // The threshold rises linearly with the length of the queue, so the share of admitted queries falls exponentially. The queue itself
@@ -13,6 +16,7 @@ const (
 	toleratedDelay, toleratedCountDelay = 250 * time.Millisecond, 2 * time.Second
 	toleratedCount, minToleratedCount   = 64, 8
 	// A further burstCount queries are tolerated for burstPeriod, if the queue has been tolerable for burstInterval before.
+	// More are a flood, in which toleratedCount no longer applies.
 	burstCount, burstPeriod, burstInterval = 256, time.Second, 2 * time.Second
 	// The threshold rises by 1 for each responseTime of further delay, and for no fewer than minResponseCount queries.
 	responseTime, minResponseCount = 400 * time.Millisecond, 4
@@ -28,11 +32,18 @@ type overloadDetector struct {
 	hasQueue          bool // A query has waited throughout the present interval.
 	// The queue has been intolerable at these times, and not for burstInterval before the first.
 	firstExcessTime, lastExcessTime time.Time
-	threshold                       float64
+	hasExcess                       bool // It is so now.
+	// offeredCount estimates the queries that clients have sent meanwhile, including the refused ones.
+	offeredCount float64
+	threshold    float64
 }
 
-func (d *overloadDetector) recordFirstWaiter(now time.Time) {
-	d.intervalStartTime, d.hasQueue = now, false
+func (d *overloadDetector) recordArrival(now time.Time, waitingCount int) {
+	if waitingCount == 0 {
+		d.intervalStartTime, d.hasQueue = now, false
+	} else if d.hasExcess {
+		d.offeredCount += math.Exp(d.threshold)
+	}
 }
 
 func (d *overloadDetector) recordStart(now time.Time, hasQueue bool) {
@@ -42,29 +53,26 @@ func (d *overloadDetector) recordStart(now time.Time, hasQueue bool) {
 	d.intervalStartTime, d.hasQueue = now, hasQueue
 }
 
-// update returns how many of the waiting queries must be refused. That is 0 unless more have arrived than a burst has, before
-// the coordinators knew the threshold. They would otherwise keep it at its maximum long after the flood.
+// update returns how many of the waiting queries must be refused. That is 0 unless a flood has filled the queue before the coordinators
+// knew the threshold, or the rate of starts has fallen. Those queries would keep the threshold at its maximum long after the flood.
 func (d *overloadDetector) update(now time.Time, waitingCount int) (evictionCount int) {
-	if d.threshold = 0; waitingCount <= minToleratedCount {
-		return 0
+	if d.threshold = 0; now.Sub(d.lastExcessTime) > burstInterval {
+		d.firstExcessTime, d.offeredCount = now, 0
 	}
 	interval := max(d.startInterval, now.Sub(d.intervalStartTime)/averageLength, 10*time.Microsecond)
 	countStarts := func(period time.Duration) float64 { return float64(period) / float64(interval) }
-	excessCount := float64(waitingCount) - max(countStarts(toleratedDelay), min(toleratedCount, countStarts(toleratedCountDelay)), minToleratedCount)
-	if excessCount <= 0 {
+	isFlood, limit := d.offeredCount > burstCount, max(countStarts(toleratedDelay), minToleratedCount)
+	if !isFlood {
+		limit = max(limit, min(toleratedCount, countStarts(toleratedCountDelay)))
+	}
+	excessCount, responseCount := float64(waitingCount)-limit, max(countStarts(responseTime), minResponseCount)
+	if d.hasExcess = excessCount > 0; !d.hasExcess {
 		return 0
 	}
-	if now.Sub(d.lastExcessTime) > burstInterval {
-		d.firstExcessTime = now
-	}
-	responseCount := max(countStarts(responseTime), minResponseCount)
-	if d.lastExcessTime = now; excessCount > burstCount {
-		d.firstExcessTime = time.Time{} // It is no burst.
-	}
-	if excessCount > max(burstCount, maxThreshold*responseCount) {
+	if d.lastExcessTime = now; isFlood && excessCount > maxThreshold*responseCount {
 		evictionCount = int(excessCount - maxThreshold/2*responseCount)
 	}
-	if now.Sub(d.firstExcessTime) > burstPeriod {
+	if isFlood || now.Sub(d.firstExcessTime) > burstPeriod {
 		d.threshold = min((excessCount-float64(evictionCount))/responseCount, maxThreshold)
 	}
 	return evictionCount

@@ -21,6 +21,8 @@ const (
 	inactivityTimeout = 50 * time.Millisecond
 	// A query that has used longQueryTime is not counted, so that long queries slow the others but refuse none.
 	longQueryTime = 5 * time.Second
+	// statementLead is the age by which a statement precedes fragments. It is bounded, because the statements of one shard can fill its queue alone.
+	statementLead = 3 * time.Second
 	// startTimeout bounds the wait in the queue.
 	startTimeout = 30 * time.Second
 )
@@ -55,7 +57,7 @@ func (s *Scheduler) NewQuery(arrivalTime time.Time, priority float64) *Task {
 // NewStatement is NewQuery on the coordinator. It precedes the fragments of other coordinators. Otherwise the backlog of each shard would
 // be spread over the queues of all coordinators, and none would see its length.
 func (s *Scheduler) NewStatement(arrivalTime time.Time, priority float64) *Task {
-	return s.NewQuery(arrivalTime.Add(-time.Hour), priority)
+	return s.NewQuery(arrivalTime.Add(-statementLead), priority)
 }
 
 // WaitForStart returns when the query may begin its work. It calls onWait first if it has to wait. It fails with ErrOverloaded after
@@ -89,9 +91,8 @@ func (t *Task) enqueue() (dequeued <-chan struct{}) {
 	defer s.mutex.Unlock()
 	if t.query.dequeued == nil {
 		now := time.Now()
-		if t.query.dequeued = make(chan struct{}); len(q.waiting) == 0 {
-			s.overload.recordFirstWaiter(now)
-		}
+		t.query.dequeued = make(chan struct{})
+		s.overload.recordArrival(now, len(q.waiting))
 		index := sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].query.arrivalTime.After(t.query.arrivalTime) })
 		q.waiting = slices.Insert(q.waiting, index, t)
 		s.dispatch(now)
