@@ -42,6 +42,14 @@ func (q *byteQueue) commitSpace(byteCount int) {
 	q.isReserved = false
 }
 
+func (q *byteQueue) appendBytes(data []byte) {
+	for len(data) > 0 {
+		byteCount := copy(q.reserveSpace(), data)
+		q.commitSpace(byteCount)
+		data = data[byteCount:]
+	}
+}
+
 // readBytes moves bytes into buffer, and returns their number.
 func (q *byteQueue) readBytes(buffer []byte) (byteCount int) {
 	for q.sizeBytes > 0 && byteCount < len(buffer) {

@@ -146,7 +146,7 @@ func (c *Client) connectSession(node *nodeState, slot *sessionSlot) {
 		return
 	}
 	slot.retireSessionLocked()
-	slot.session = newSession(connected, c.getWindowBudget(node))
+	slot.session = newSession(connected)
 	go func(started *session) {
 		defer context.AfterFunc(connected.endpoint.ctx, func() { _ = connected.transport.Close() })()
 		started.receiveReplies(func() {

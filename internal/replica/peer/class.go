@@ -8,7 +8,7 @@ const (
 	ControlClass Class = iota
 	// InsertClass is the default of a StreamMethod. It carries relays, forwards and staging.
 	InsertClass
-	// QueryClass carries fragments and their data. Its streams are many and can stall, so their windows start small.
+	// QueryClass carries fragments and their data.
 	QueryClass
 	// LinkClass carries heartbeats and the log. Its caller ends a stream when it suspects the connection, so each stream gets a new session.
 	LinkClass

@@ -63,7 +63,6 @@ func newEndpoint(address string) *endpoint {
 
 type nodeState struct {
 	name     string
-	shard    int
 	endpoint *endpoint
 	connectionPool
 	failureTime atomic.Pointer[time.Time] // nil after a success.
@@ -73,7 +72,7 @@ type nodeState struct {
 }
 
 func newNodeState(member topology.Node) *nodeState {
-	node := &nodeState{name: member.Name, shard: member.Shard, endpoint: newEndpoint(member.PeerAddress)}
+	node := &nodeState{name: member.Name, endpoint: newEndpoint(member.PeerAddress)}
 	for index := range node.slots {
 		node.slots[index].class = min(Class(index), TransferClass)
 	}

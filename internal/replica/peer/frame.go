@@ -29,8 +29,8 @@ const (
 	framePing                         // In a session only. The server echoes it.
 
 	// The other kinds occur only in a session of protocol 8. They carry a sessionStream, which a frameEnd cancels.
-	frameOpen         // A uint64: the first window of both directions, in bytes.
-	frameWindow       // A uint64: the offset up to which the receiver of this frame may send.
+	frameOpen         // It has only the call ID.
+	frameWindow       // A uint64: the offset up to which the receiver of this frame may send. With call ID 0, the first window of its streams.
 	frameBytes        // Bytes of the stream.
 	framePartialBytes // Bytes of a write whose next frame follows without a wait for a frameWindow.
 	frameLastBytes    // The last bytes of the handler.

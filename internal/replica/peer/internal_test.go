@@ -64,6 +64,8 @@ func (t *replayTransport) isClosed() bool { return false }
 
 func (t *replayTransport) setReadInterrupted(bool) {}
 
+func (t *replayTransport) expectInput(int) {}
+
 func (t *replayTransport) limitRetransmission() {}
 
 func (t *replayTransport) startWrite(head, tail []byte) (func() error, error) {

@@ -6,7 +6,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -28,7 +31,8 @@ type multiplexer struct {
 	transport  sessionTransport
 	incomplete map[uint64]*bytes.Buffer // The chunks received so far, by call ID.
 	// writeTurn has an element while a goroutine writes. Its waiters are served in order. Its holder must write the queue.
-	writeTurn chan struct{}
+	writeTurn         chan struct{}
+	callerWindowBytes atomic.Int64 // The first window of the callers of streams, which the server can change.
 
 	mutex   sync.Mutex
 	queued  *bytes.Buffer             // The frames for the next write, or nil.
@@ -40,6 +44,7 @@ func newMultiplexer(c *connection) *multiplexer {
 		connection: c, transport: c.transport.(sessionTransport), writeTurn: make(chan struct{}, 1),
 		incomplete: map[uint64]*bytes.Buffer{}, streams: map[uint64]*sessionStream{},
 	}
+	m.callerWindowBytes.Store(c.class.getFirstWindowBytes(true))
 	m.transport.limitRetransmission()
 	return m
 }
@@ -80,17 +85,32 @@ func (m *multiplexer) receiveFrame() (kind frameKind, callID uint64, body *bytes
 // receiveStreamFrame ignores the frames of a stream that has ended. The next readHeader skips their payload.
 func (m *multiplexer) receiveStreamFrame(kind frameKind, callID uint64) error {
 	stream := m.findStream(callID)
-	if stream == nil {
-		return nil
-	}
 	if kind != frameWindow {
+		if stream == nil {
+			return nil
+		}
 		return stream.receiveBytes(kind)
 	}
-	limit, err := m.connection.readUint64()
-	if err == nil {
-		stream.raiseSendLimit(int64(limit))
+	offset, err := m.connection.readUint64()
+	switch {
+	case err != nil:
+		return err
+	case callID == 0:
+		m.setCallerWindow(int64(offset))
+	case stream != nil:
+		stream.raiseSendLimit(int64(offset))
 	}
-	return err
+	return nil
+}
+
+func (m *multiplexer) setCallerWindow(windowBytes int64) {
+	m.callerWindowBytes.Store(windowBytes)
+	m.mutex.Lock()
+	streams := slices.Collect(maps.Values(m.streams))
+	m.mutex.Unlock()
+	for _, stream := range streams {
+		stream.applyCallerWindow()
+	}
 }
 
 func (m *multiplexer) findStream(callID uint64) *sessionStream {
@@ -116,8 +136,8 @@ func (m *multiplexer) removeStream(callID uint64) {
 	delete(m.streams, callID)
 }
 
-// failStreams passes the failure of the connection to its streams. The receiving goroutine calls it last.
-func (m *multiplexer) failStreams(err error) {
+// failStreams passes the failure of the connection to its streams, and returns them. The receiving goroutine calls it last.
+func (m *multiplexer) failStreams(err error) map[uint64]*sessionStream {
 	m.mutex.Lock()
 	streams := m.streams
 	m.streams = nil
@@ -125,6 +145,7 @@ func (m *multiplexer) failStreams(err error) {
 	for _, stream := range streams {
 		stream.endRemotely(err)
 	}
+	return streams
 }
 
 // sendMessage does not retain body. It fails only if ctx ends before the last chunk: a failed write closes the connection,
@@ -203,17 +224,22 @@ func (m *multiplexer) flushAndUnlock() {
 // writeQueuedAndUnlock writes the queue and then tail, without blocking. The caller holds writeTurn, and loses it.
 func (m *multiplexer) writeQueuedAndUnlock(tail []byte) {
 	finish := m.startWriteAndUnlock(tail)
-	if finish == nil && !m.passTurn() {
-		return
+	if finish != nil || m.passTurn() {
+		go m.continueWriting(finish)
 	}
-	go func() {
-		for finish == nil || m.finishWrite(finish) {
+}
+
+// continueWriting runs finish unless that is nil, and writes the queue for as long as it keeps writeTurn.
+func (m *multiplexer) continueWriting(finish func() error) {
+	for hasTurn := true; hasTurn; hasTurn, finish = m.passTurn(), nil {
+		if finish == nil {
 			m.mutex.Lock()
-			if finish = m.startWriteAndUnlock(nil); finish == nil && !m.passTurn() {
-				return
-			}
+			finish = m.startWriteAndUnlock(nil)
 		}
-	}()
+		if finish != nil && finish() != nil {
+			_ = m.transport.Close()
+		}
+	}
 }
 
 // startWriteAndUnlock returns nil, or the function that writes what the socket has not taken.
@@ -227,14 +253,6 @@ func (m *multiplexer) startWriteAndUnlock(tail []byte) (finish func() error) {
 		_ = m.transport.Close()
 	}
 	return finish
-}
-
-// finishWrite runs finish, and returns the result of passTurn.
-func (m *multiplexer) finishWrite(finish func() error) (hasTurn bool) {
-	if finish() != nil {
-		_ = m.transport.Close()
-	}
-	return m.passTurn()
 }
 
 // passTurn gives writeTurn to the first waiter. If there is none but frames are queued, the caller keeps it, and must write them.

@@ -4,24 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-
-	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
-
-// A stream's first window lets it send before its handler reads. These budgets bound what such streams make a slow node
-// hold: that of each replica of its shard, and that of all other nodes together. Above them, a first window is minWindowBytes.
-const (
-	replicaWindowBudgetBytes = 32 << 20
-	clusterWindowBudgetBytes = 128 << 20
-)
-
-// getWindowBudget returns the budget of a session with node.
-func (c *Client) getWindowBudget(node *nodeState) int64 {
-	if own, isKnown := c.getNodes()[c.getOwnName()]; isKnown && own.shard == node.shard {
-		return replicaWindowBudgetBytes
-	}
-	return min(clusterWindowBudgetBytes/int64(max(c.config.Topology.GetShardCount(), 1)*topology.ReplicaCount), replicaWindowBudgetBytes)
-}
 
 // openStream leaves the request in the output buffer.
 func (c *Client) openStream(ctx context.Context, class Class, nodeName, methodName string, request any) (*Stream, error) {

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"bytes"
 	"io"
 	"os"
 	"slices"
@@ -16,22 +15,16 @@ const pipeCapacityBytes = 256 << 10
 type pipe struct {
 	mutex                   sync.Mutex
 	changed                 sync.Cond
-	buffered                bytes.Buffer
+	buffered                byteQueue
 	borrowed                []byte // The unread rest of a large write. It follows buffered.
 	isClosed, isInterrupted bool
 	isDiscarding            bool // The reader is done, so writes succeed without an effect.
 }
 
-func newPipe() *pipe {
-	created := new(pipe)
-	created.changed.L = &created.mutex
-	return created
-}
-
 func (p *pipe) readBytes(buffer []byte) (int, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for p.buffered.Len() == 0 && len(p.borrowed) == 0 {
+	for p.buffered.sizeBytes == 0 && len(p.borrowed) == 0 {
 		if p.isClosed {
 			return 0, io.ErrClosedPipe
 		}
@@ -40,8 +33,8 @@ func (p *pipe) readBytes(buffer []byte) (int, error) {
 		}
 		p.changed.Wait()
 	}
-	if p.buffered.Len() > 0 {
-		return p.buffered.Read(buffer)
+	if p.buffered.sizeBytes > 0 {
+		return p.buffered.readBytes(buffer), nil
 	}
 	count := copy(buffer, p.borrowed)
 	if p.borrowed = p.borrowed[count:]; len(p.borrowed) == 0 {
@@ -56,8 +49,8 @@ func (p *pipe) writeBytes(data []byte) error {
 	if p.isDiscarding {
 		return nil
 	}
-	if len(data) < writeBufferBytes && p.buffered.Len() < pipeCapacityBytes {
-		p.buffered.Write(data)
+	if len(data) < writeBufferBytes && p.buffered.sizeBytes < pipeCapacityBytes {
+		p.buffered.appendBytes(data)
 	} else {
 		p.borrowed = data
 	}
@@ -76,6 +69,7 @@ func (p *pipe) discardWrites() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isDiscarding, p.borrowed = true, nil
+	p.buffered.discardBytes()
 	p.changed.Broadcast()
 }
 
@@ -83,11 +77,11 @@ func (p *pipe) discardWrites() {
 func (p *pipe) tryBuffer(head, tail []byte) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isClosed || p.buffered.Len() >= pipeCapacityBytes {
+	if p.isClosed || p.buffered.sizeBytes >= pipeCapacityBytes {
 		return false
 	}
-	p.buffered.Write(head)
-	p.buffered.Write(tail)
+	p.buffered.appendBytes(head)
+	p.buffered.appendBytes(tail)
 	p.changed.Broadcast()
 	return true
 }
@@ -106,7 +100,9 @@ type pipeTransport struct {
 }
 
 func newPipeTransports() (clientEnd, serverEnd pipeTransport) {
-	requests, responses := newPipe(), newPipe()
+	pipes := new([2]pipe)
+	requests, responses := &pipes[0], &pipes[1]
+	requests.changed.L, responses.changed.L = &requests.mutex, &responses.mutex
 	return pipeTransport{input: responses, output: requests}, pipeTransport{input: requests, output: responses}
 }
 
@@ -142,6 +138,8 @@ func (t pipeTransport) setReadInterrupted(isInterrupted bool) {
 	t.input.isInterrupted = isInterrupted
 	t.input.changed.Broadcast()
 }
+
+func (pipeTransport) expectInput(int) {}
 
 func (pipeTransport) limitRetransmission() {}
 

@@ -43,6 +43,8 @@ type ServerConfig struct {
 	Logger   *slog.Logger // nil for slog.Default.
 	// HandshakeLimit bounds the connections that have not finished their handshake. 0 means no limit.
 	HandshakeLimit int
+	// UnreadInputBytes, if not 0, replaces defaultUnreadInputBytes as the limit of the unreadInputBudget.
+	UnreadInputBytes int64
 }
 
 // Server runs the handlers of one node.
@@ -56,6 +58,7 @@ type Server struct {
 	connections                sync.Map // Each *connection that has finished its handshake, to the context.CancelFunc that closes it.
 	refusalLogLimiter          *rate.Limiter
 	connectionCount, callCount atomic.Uint64
+	inputBudget                unreadInputBudget
 
 	mutex      sync.Mutex // Orders goroutines.Go before goroutines.Wait.
 	goroutines sync.WaitGroup
@@ -77,6 +80,7 @@ func NewServer(config ServerConfig) *Server {
 	ctx, cancel := context.WithCancel(context.Background())
 	handshakes := clientconn.NewLimiter(cmp.Or(config.HandshakeLimit, math.MaxInt), config.Logger.With("port", "peer"))
 	return &Server{config: config, ctx: ctx, cancel: cancel, handshakes: handshakes,
+		inputBudget:       unreadInputBudget{limitBytes: cmp.Or(config.UnreadInputBytes, defaultUnreadInputBytes), sessions: map[*multiplexer]struct{}{}},
 		refusalLogLimiter: rate.NewLimiter(rate.Every(refusalLogInterval), 1)}
 }
 

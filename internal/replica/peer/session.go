@@ -24,10 +24,8 @@ type session struct {
 	mutex       sync.Mutex
 	calls       map[uint64]chan<- reply // By call ID.
 	streamCount int
-	// windowBudgetBytes is the budget for first windows, less the first writes of the open streams. It can be negative.
-	windowBudgetBytes int64
-	lastCallID        uint64
-	lastUseTime       time.Time
+	lastCallID  uint64
+	lastUseTime time.Time
 	// requestTime and pingTime are those of the first request and the ping since the last received frame, or zero.
 	requestTime, pingTime time.Time
 	receiveTime           time.Time // Of the last received frame.
@@ -48,9 +46,9 @@ type pendingCall struct {
 	replies <-chan reply
 }
 
-func newSession(c *connection, windowBudgetBytes int64) *session {
+func newSession(c *connection) *session {
 	now := time.Now()
-	return &session{multiplexer: newMultiplexer(c), calls: map[uint64]chan<- reply{}, windowBudgetBytes: windowBudgetBytes, lastUseTime: now, receiveTime: now}
+	return &session{multiplexer: newMultiplexer(c), calls: map[uint64]chan<- reply{}, lastUseTime: now, receiveTime: now}
 }
 
 // admitCall runs register with mutex and the ID of a new call. It reports false if the session is closed, retired or unresponsive.
@@ -88,28 +86,11 @@ func (s *session) registerCall() (call pendingCall, isRegistered bool) {
 // registerStream returns nil if the session takes no calls. Otherwise the end of the stream decrements slotStreamCount.
 func (s *session) registerStream(slotStreamCount *atomic.Int32) *connection {
 	var stream *sessionStream
-	var chargedBytes int64 // mutex guards it. It is -1 after the end of the stream.
 	isRegistered := s.admitCall(func(callID uint64) bool {
-		windowBytes := min(max(s.windowBudgetBytes, minWindowBytes), maxWindowBytes)
-		if s.multiplexer.connection.class == QueryClass {
-			windowBytes = minWindowBytes
-		}
-		stream = newSessionStream(s.multiplexer, callID, windowBytes)
-		stream.onFirstWrite = func(sizeBytes int) {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			if chargedBytes == 0 {
-				chargedBytes = min(int64(sizeBytes), windowBytes)
-				s.windowBudgetBytes -= chargedBytes
-			}
-		}
+		stream = newSessionStream(s.multiplexer, callID, false)
 		stream.onClose = func(needsCancelFrame bool) {
 			slotStreamCount.Add(-1)
-			s.endCall(callID, needsCancelFrame, func() {
-				s.streamCount--
-				s.windowBudgetBytes += chargedBytes
-				chargedBytes = -1
-			})
+			s.endCall(callID, needsCancelFrame, func() { s.streamCount-- })
 		}
 		if !s.multiplexer.addStream(stream) {
 			return false

@@ -3,7 +3,6 @@ package peer
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"sync"
 	"time"
@@ -25,12 +24,17 @@ type serverSession struct {
 // serveSession returns when the connection has failed and its handlers have returned. cancel ends ctx.
 func (s *Server) serveSession(ctx context.Context, cancel context.CancelFunc, c *connection, remoteAddress string) {
 	served := &serverSession{server: s, remoteAddress: remoteAddress, multiplexer: newMultiplexer(c), cancels: map[uint64]context.CancelFunc{}}
+	if c.class == InsertClass {
+		defer s.inputBudget.trackSession(served.multiplexer)()
+	}
 	var err error
 	for err == nil {
 		err = served.serveFrame(ctx)
 	}
 	cancel()
-	served.multiplexer.failStreams(err)
+	for _, stream := range served.multiplexer.failStreams(err) {
+		_ = stream.Close()
+	}
 	served.handlers.Wait()
 }
 
@@ -44,7 +48,7 @@ func (s *serverSession) serveFrame(ctx context.Context) error {
 	case kind == frameCall:
 		return s.startCall(ctx, callID, body)
 	case kind == frameOpen:
-		err = s.openStream(ctx, callID, body.Bytes())
+		err = s.openStream(ctx, callID)
 	case kind == frameEnd:
 		s.cancelCall(callID)
 		if stream := s.multiplexer.findStream(callID); stream != nil {
@@ -61,17 +65,12 @@ func (s *serverSession) serveFrame(ctx context.Context) error {
 }
 
 // openStream adds a stream. Its handler starts with the first input, so that it does not have to wait for the request.
-func (s *serverSession) openStream(connectionContext context.Context, callID uint64, payload []byte) error {
-	if len(payload) != 8 {
-		return fmt.Errorf("open frame of %d bytes, expected 8", len(payload))
-	}
-	windowBytes := binary.LittleEndian.Uint64(payload)
-	if windowBytes < minWindowBytes || windowBytes > maxWindowBytes {
-		return fmt.Errorf("window of %d bytes, expected %d to %d", windowBytes, minWindowBytes, maxWindowBytes)
-	}
+func (s *serverSession) openStream(connectionContext context.Context, callID uint64) error {
 	ctx, cancel := context.WithCancel(connectionContext)
-	stream := newSessionStream(s.multiplexer, callID, int64(windowBytes))
-	stream.isServer, stream.isAnnounced = true, true
+	stream := newSessionStream(s.multiplexer, callID, true)
+	if s.multiplexer.connection.class == InsertClass {
+		stream.budget = &s.server.inputBudget
+	}
 	stream.onClose = func(needsCancelFrame bool) {
 		if cancel(); needsCancelFrame {
 			s.multiplexer.sendFrame(frameEnd, callID, nil)
@@ -90,6 +89,7 @@ func (s *serverSession) openStream(connectionContext context.Context, callID uin
 		cancel()
 		return fmt.Errorf("stream %d is opened twice", callID)
 	}
+	stream.applyCallerWindow()
 	return nil
 }
 

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -14,15 +13,14 @@ import (
 const (
 	// maxStreamFrameBytes is the most that one stream adds to a write. The frames of other streams pass between its frames.
 	maxStreamFrameBytes = batchBytes
-	// minWindowBytes holds a forwarded insert.
-	minWindowBytes = 288 << 10
-	// maxWindowBytes bounds the unread input of one stream. A window is renewed when half of it has been read, so up to 4 MiB need no frameWindow.
-	maxWindowBytes = 8 << 20
 	// progressInterval is how long a large Read waits for the rest of a write that arrives slowly.
 	progressInterval = 20 * time.Millisecond
 )
 
-var errStreamReset = errors.New("the other node has ended the stream")
+var (
+	errStreamReset     = errors.New("the other node has ended the stream")
+	errHandlerReturned = errors.New("read after the end of the stream")
+)
 
 // sessionStream is the transport of one call of a StreamMethod within a session. Closing it costs one frame.
 //
@@ -32,26 +30,28 @@ type sessionStream struct {
 	multiplexer *multiplexer
 	id          uint64
 	isServer    bool
+	budget      *unreadInputBudget // If not nil, it counts receivedBytes - consumedBytes until Close.
 	// onInput, if not nil, is called once, after the first input. Only the receiving goroutine uses it.
-	onInput func()
-	// onFirstWrite, if not nil, is called with the size of the first write. Only the writing goroutine uses it, and isLastWrite.
-	onFirstWrite func(sizeBytes int)
-	isLastWrite  bool // The next write is the last of the handler.
+	onInput     func()
+	isLastWrite bool // The next write is the last of the handler. Only the writing goroutine uses it.
 	// onClose is called once, without a lock. needsCancelFrame says that the other side still has the stream.
 	onClose func(needsCancelFrame bool)
 
-	ended                     chan struct{} // It is closed when isClosed or remoteError is first set.
-	readWakeup, creditsWakeup chan struct{}
+	ended      chan struct{} // It is closed when isClosed or remoteError is first set.
+	readWakeup chan struct{}
 
 	mutex       sync.Mutex
 	isClosed    bool
 	isAnnounced bool  // The other side has been sent the stream, or has opened it.
 	remoteError error // Why no more input will arrive. It is errHandlerReturned after the last frame.
 
+	// A caller may also send up to the multiplexer's callerWindowBytes.
 	sentBytes, sendLimit int64
+	creditWakeup         chan struct{} // nil until a write has waited for credit.
 
-	// receivedBytes counts whole frames, from their header on. consumedBytes <= receivedBytes <= receiveLimit.
+	// receivedBytes counts whole frames, from their header on. The other side knows that it may send up to receiveLimit.
 	consumedBytes, receivedBytes, receiveLimit, windowBytes int64
+	hasRenewedWindow                                        bool
 	queue                                                   byteQueue
 	// target is the buffer of the waiting Read, or nil. Its first targetBytes are filled, and precede queue.
 	target      []byte
@@ -61,13 +61,16 @@ type sessionStream struct {
 	isFillingTarget bool
 }
 
-var errHandlerReturned = errors.New("read after the end of the stream")
-
-func newSessionStream(m *multiplexer, callID uint64, windowBytes int64) *sessionStream {
-	return &sessionStream{
-		multiplexer: m, id: callID, sendLimit: windowBytes, receiveLimit: windowBytes, windowBytes: windowBytes,
-		ended: make(chan struct{}), readWakeup: make(chan struct{}, 1), creditsWakeup: make(chan struct{}, 1),
+func newSessionStream(m *multiplexer, callID uint64, isServer bool) *sessionStream {
+	class := m.connection.class
+	s := &sessionStream{
+		multiplexer: m, id: callID, isServer: isServer, isAnnounced: isServer, receiveLimit: class.getFirstWindowBytes(isServer),
+		ended: make(chan struct{}), readWakeup: make(chan struct{}, 1),
 	}
+	if s.windowBytes = min(s.receiveLimit, steadyWindowBytes); isServer {
+		s.sendLimit = class.getFirstWindowBytes(false)
+	}
+	return s
 }
 
 // Read returns the input that has arrived before it reports the end of the other side.
@@ -92,27 +95,42 @@ func (s *sessionStream) Read(buffer []byte) (int, error) {
 		return 0, s.remoteError
 	}
 	s.consumedBytes += int64(count)
-	var grant []byte
-	if s.receiveLimit-s.consumedBytes < s.windowBytes/2 && s.remoteError == nil {
-		grant = s.renewWindowLocked()
-	}
-	s.mutex.Unlock()
-	if grant != nil {
-		s.multiplexer.sendFrame(frameWindow, s.id, grant)
-	}
+	s.countUnreadLocked(-int64(count))
+	s.renewWindowAndUnlock()
 	return count, nil
 }
 
-// renewWindowLocked returns the payload of a frameWindow. A reader that has started gets the largest window. Only that of
-// a query can stall for long after its start, so its window grows with the bytes that it has read.
-func (s *sessionStream) renewWindowLocked() []byte {
-	if s.multiplexer.connection.class == QueryClass {
-		s.windowBytes = min(max(s.windowBytes, s.consumedBytes/2), maxWindowBytes)
-	} else {
-		s.windowBytes = maxWindowBytes
+func (s *sessionStream) countUnreadLocked(deltaBytes int64) {
+	if s.budget != nil {
+		s.budget.addBytes(deltaBytes)
 	}
-	s.receiveLimit = s.consumedBytes + s.windowBytes
-	return binary.LittleEndian.AppendUint64(nil, uint64(s.receiveLimit))
+}
+
+// renewWindowAndUnlock sends a frameWindow if half of the window has been read.
+func (s *sessionStream) renewWindowAndUnlock() {
+	if s.receiveLimit-s.consumedBytes >= s.windowBytes/2 || s.hasEndedLocked() {
+		s.mutex.Unlock()
+		return
+	}
+	if s.multiplexer.connection.class == QueryClass {
+		s.windowBytes = min(max(s.windowBytes, s.consumedBytes), steadyWindowBytes)
+	} else {
+		s.windowBytes = steadyWindowBytes
+	}
+	s.receiveLimit, s.hasRenewedWindow = s.consumedBytes+s.windowBytes, true
+	payload := encodeOffset(s.receiveLimit)
+	s.mutex.Unlock()
+	s.multiplexer.sendFrame(frameWindow, s.id, payload)
+}
+
+// applyCallerWindow follows a change of callerWindowBytes. A handler's side relies only on the lowest value that it has seen.
+func (s *sessionStream) applyCallerWindow() {
+	s.mutex.Lock()
+	if windowBytes := s.multiplexer.callerWindowBytes.Load(); s.isServer && !s.hasRenewedWindow && windowBytes < s.receiveLimit {
+		s.receiveLimit, s.windowBytes = windowBytes, windowBytes
+	}
+	wait.Wake(s.creditWakeup)
+	s.renewWindowAndUnlock()
 }
 
 func (s *sessionStream) hasEndedLocked() bool { return s.isClosed || s.remoteError != nil }
@@ -130,8 +148,13 @@ func (s *sessionStream) receiveBytes(kind frameKind) error {
 	c := s.multiplexer.connection
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.receivedBytes += int64(c.unreadBytes); s.receivedBytes > s.receiveLimit {
-		return fmt.Errorf("stream %d has received %d bytes, above its limit of %d", s.id, s.receivedBytes, s.receiveLimit)
+	if s.hasEndedLocked() {
+		return nil
+	}
+	s.receivedBytes += int64(c.unreadBytes)
+	s.countUnreadLocked(int64(c.unreadBytes))
+	if limit := max(s.receiveLimit, c.class.getFirstWindowBytes(s.isServer)); s.receivedBytes > limit {
+		return fmt.Errorf("stream %d has received %d bytes, above its limit of %d", s.id, s.receivedBytes, limit)
 	}
 	for c.unreadBytes > 0 && !s.hasEndedLocked() {
 		if err := s.receivePieceLocked(); err != nil {
@@ -161,7 +184,11 @@ func (s *sessionStream) receivePieceLocked() error {
 		space = s.queue.reserveSpace()
 	}
 	s.mutex.Unlock()
+	if c.class == InsertClass { // The readers of the other classes watch the progress within a frame.
+		s.multiplexer.transport.expectInput(c.unreadBytes)
+	}
 	count, err := c.reader.Read(space[:min(len(space), c.unreadBytes)])
+	s.multiplexer.transport.expectInput(0)
 	s.mutex.Lock()
 	c.unreadBytes -= count
 	if s.isFillingTarget {
@@ -208,15 +235,11 @@ func (s *sessionStream) raiseSendLimit(limit int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.sendLimit = max(s.sendLimit, limit)
-	wait.Wake(s.creditsWakeup)
+	wait.Wake(s.creditWakeup)
 }
 
 // writePair discards its input once the handler has returned, so that the caller goes on to read the handler's result.
 func (s *sessionStream) writePair(head, tail []byte) error {
-	if s.onFirstWrite != nil {
-		s.onFirstWrite(len(head) + len(tail))
-		s.onFirstWrite = nil
-	}
 	if len(tail) == 0 && len(head) >= writeBufferBytes {
 		head, tail = nil, head
 	}
@@ -243,14 +266,25 @@ func (s *sessionStream) writePair(head, tail []byte) error {
 	return nil
 }
 
-// waitForCredit returns how many bytes the other side allows. It queues the frames that must precede them.
-func (s *sessionStream) waitForCredit() (creditBytes int, err error) {
+func (s *sessionStream) getCreditBytesLocked() int64 {
+	if s.isServer {
+		return s.sendLimit - s.sentBytes
+	}
+	return max(s.sendLimit, s.multiplexer.callerWindowBytes.Load()) - s.sentBytes
+}
+
+// waitForCredit returns how many bytes the other side allows. Before the caller's first bytes, it queues a frameOpen.
+func (s *sessionStream) waitForCredit() (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for s.sentBytes == s.sendLimit && !s.hasEndedLocked() {
+	creditBytes := s.getCreditBytesLocked()
+	for ; creditBytes <= 0 && !s.hasEndedLocked(); creditBytes = s.getCreditBytesLocked() {
+		if s.creditWakeup == nil {
+			s.creditWakeup = make(chan struct{}, 1)
+		}
 		s.mutex.Unlock()
 		select {
-		case <-s.creditsWakeup:
+		case <-s.creditWakeup:
 		case <-s.ended:
 		}
 		s.mutex.Lock()
@@ -261,20 +295,20 @@ func (s *sessionStream) waitForCredit() (creditBytes int, err error) {
 	case s.remoteError != nil:
 		return 0, s.remoteError
 	case !s.isAnnounced:
-		// Close takes mutex first, so its cancellation follows this frame.
-		s.isAnnounced = true
-		s.multiplexer.queueFrame(frameOpen, s.id, binary.LittleEndian.AppendUint64(nil, uint64(s.windowBytes)))
-	case s.isServer && !s.isLastWrite && s.windowBytes < maxWindowBytes && s.multiplexer.connection.class == InsertClass:
-		// The handler of a relay answers before it reads the body, which then needs no further round trip.
-		s.multiplexer.queueFrame(frameWindow, s.id, s.renewWindowLocked())
+		s.isAnnounced = true // Close takes mutex first, so its cancellation follows this frame.
+		s.multiplexer.queueFrame(frameOpen, s.id, nil)
 	}
-	return int(min(s.sendLimit-s.sentBytes, maxWindowBytes)), nil
+	return int(min(creditBytes, insertWindowBytes)), nil
 }
 
 func (s *sessionStream) recordSent(kind frameKind, sizeBytes int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.sentBytes += int64(sizeBytes)
+	if kind == framePartialBytes {
+		// The receiver holds these bytes back until the next frame, so a reduction of the window must not prevent that.
+		s.sendLimit = max(s.sendLimit, s.sentBytes+1)
+	}
 	if kind == frameLastBytes {
 		s.isAnnounced = false
 	}
@@ -290,6 +324,7 @@ func (s *sessionStream) Close() error {
 	if s.isClosed = true; s.remoteError == nil {
 		close(s.ended)
 	}
+	s.countUnreadLocked(s.consumedBytes - s.receivedBytes)
 	needsCancelFrame := s.isAnnounced && s.remoteError == nil
 	if s.queue.discardBytes(); s.isFillingTarget {
 		s.multiplexer.transport.setReadInterrupted(true)

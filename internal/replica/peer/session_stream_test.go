@@ -2,7 +2,14 @@ package peer
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
 	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
@@ -29,4 +36,169 @@ func TestCanceledStreamsKeepTheConnection(t *testing.T) {
 		require.NoError(t, stream.Close())
 	}
 	listener.requireAcceptedCount(t, 2) // The first is that of ControlClass.
+}
+
+// drainMethod reads its input once the test has closed the channel with the index of the request.
+var drainMethod = NewStreamMethod[int]("drain")
+
+func handleDrain(server *Server, starts ...chan struct{}) {
+	drainMethod.Handle(server, func(ctx context.Context, index *int, stream *Stream) error {
+		select {
+		case <-starts[*index]:
+		case <-ctx.Done():
+		}
+		sizeBytes, err := io.Copy(io.Discard, stream)
+		return errors.Join(err, stream.Send(sizeBytes))
+	})
+}
+
+func sendToDrain(stream *Stream, data []byte) error {
+	defer stream.Close()
+	_, err := stream.Write(data)
+	var sizeBytes int
+	if err = errors.Join(err, stream.CloseWrite(), stream.Receive(&sizeBytes)); err == nil && sizeBytes != len(data) {
+		return fmt.Errorf("the handler has read %d bytes, expected %d", sizeBytes, len(data))
+	}
+	return err
+}
+
+func waitUntil(t *testing.T, description string, isDone func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !isDone(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout before %s", description)
+		}
+	}
+}
+
+func getSentBytes(stream *Stream) int64 {
+	s := stream.connection.transport.(*sessionStream)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.sentBytes
+}
+
+func TestStalledHandlersHoldBoundedInputAndDelayNoOtherStream(t *testing.T) {
+	const stalledCount = 20
+	server, client, listener := startFreezableNode(t)
+	server.inputBudget.limitBytes = insertWindowBytes / 2
+	stalled, ready := make(chan struct{}), make(chan struct{})
+	close(ready)
+	handleDrain(server, stalled, ready)
+	data := make([]byte, 2*insertWindowBytes)
+	open := func(index int) *Stream {
+		stream, err := drainMethod.Open(t.Context(), client, "s1r1", &index)
+		require.NoError(t, err)
+		return stream
+	}
+	var senders errgroup.Group
+	first := open(0)
+	m := first.connection.transport.(*sessionStream).multiplexer
+	senders.Go(func() error { return sendToDrain(first, data) })
+	waitUntil(t, "the reduction of the window", func() bool { return m.callerWindowBytes.Load() == reducedWindowBytes })
+	for range stalledCount {
+		stream := open(0)
+		senders.Go(func() error { return sendToDrain(stream, data[:1<<20]) })
+		waitUntil(t, "the use of the reduced window", func() bool { return getSentBytes(stream) >= reducedWindowBytes })
+	}
+	require.NoError(t, sendToDrain(open(1), data))
+	if actual, limit := server.inputBudget.unreadBytes.Load(), int64(insertWindowBytes+stalledCount*reducedWindowBytes); actual > limit {
+		t.Errorf("the server holds %d unread bytes, expected at most %d", actual, limit)
+	}
+	close(stalled)
+	require.NoError(t, senders.Wait())
+	waitUntil(t, "the return of the window", func() bool {
+		return m.callerWindowBytes.Load() == insertWindowBytes && server.inputBudget.unreadBytes.Load() == 0
+	})
+	listener.requireAcceptedCount(t, 2)
+}
+
+func TestChangesOfTheWindowStallNoStream(t *testing.T) {
+	server, client, _ := startFreezableNode(t)
+	server.inputBudget.limitBytes = 2 * reducedWindowBytes
+	ready := make(chan struct{})
+	close(ready)
+	handleDrain(server, ready)
+	data := make([]byte, 3<<20)
+	var senders errgroup.Group
+	for range 4 {
+		senders.Go(func() error {
+			for range 50 {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				stream, err := drainMethod.OpenBuffered(ctx, client, "s1r1", new(0))
+				if err == nil {
+					err = sendToDrain(stream, data[:rand.IntN(len(data))])
+				}
+				if cancel(); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, senders.Wait())
+}
+
+func TestCancellationEndsWriteToFrozenNodeAndKeepsTheConnection(t *testing.T) {
+	server, client, listener := startFreezableNode(t)
+	ready := make(chan struct{})
+	close(ready)
+	handleDrain(server, ready)
+	ctx, cancel := context.WithCancel(t.Context())
+	canceled, err := drainMethod.Open(ctx, client, "s1r1", new(0))
+	require.NoError(t, err)
+	other, err := drainMethod.Open(t.Context(), client, "s1r1", new(0))
+	require.NoError(t, err)
+	listener.frozenCount.Store(1000)
+	time.AfterFunc(100*time.Millisecond, cancel)
+	if _, err := canceled.Write(make([]byte, 4*insertWindowBytes)); !errors.Is(err, context.Canceled) || errors.Is(err, ErrNotSent) {
+		t.Fatalf("error %v, expected a cancellation with an unknown outcome", err)
+	}
+	listener.resume()
+	require.NoError(t, sendToDrain(other, make([]byte, 1<<20)))
+}
+
+func TestIdleTimeoutEndsOnlyItsStream(t *testing.T) {
+	server, client, listener := startFreezableNode(t)
+	start := make(chan struct{})
+	handleDrain(server, start)
+	idle, err := drainMethod.Open(t.Context(), client, "s1r1", new(0))
+	require.NoError(t, err)
+	defer idle.Close()
+	other, err := drainMethod.Open(t.Context(), client, "s1r1", new(0))
+	require.NoError(t, err)
+	idle.SetIdleTimeout(10 * time.Millisecond)
+	if err := idle.Wait(); !errors.Is(err, ErrTransport) || errors.Is(err, ErrNotSent) || !client.IsSuspected("s1r1") {
+		t.Fatalf("error %v, expected a transport failure with an unknown outcome, and a suspected node", err)
+	}
+	close(start)
+	require.NoError(t, sendToDrain(other, nil))
+	listener.requireAcceptedCount(t, 2)
+}
+
+func TestClassesAndConcurrentTransfersHaveTheirOwnSessions(t *testing.T) {
+	server, client, listener := startFreezableNode(t)
+	handleDrain(server, nil)
+	expectedCount := int32(1)
+	for class, sessionCount := range map[Class]int32{ControlClass: 0, InsertClass: 1, QueryClass: 1, LinkClass: 10, TransferClass: transferSessionCount} {
+		for range 10 {
+			stream, err := drainMethod.WithClass(class).Open(t.Context(), client, "s1r1", new(0))
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = stream.Close() })
+		}
+		expectedCount += sessionCount
+		listener.requireAcceptedCount(t, expectedCount)
+	}
+}
+
+func TestFirstForwardAndItsDiscoveryShareAConnection(t *testing.T) {
+	server, client, listener := startFreezableNode(t)
+	client.getNodes()["s1r1"].retireIdleSessions(0)
+	_, err := listMethod.CallWithFewestHandshakes(t.Context(), client, "s1r1", nil, true)
+	require.NoError(t, err)
+	handleDrain(server, nil)
+	stream, err := drainMethod.Open(t.Context(), client, "s1r1", new(0))
+	require.NoError(t, err)
+	require.NoError(t, stream.Close())
+	listener.requireAcceptedCount(t, 2) // The first was retired.
 }

@@ -35,6 +35,7 @@ type Stream struct {
 var errStreamClosed = errors.New("stream is closed")
 
 // SetIdleTimeout makes a later read of the caller's side fail when no byte arrives for timeout. 0 means no limit.
+// In InsertClass, the bytes of a write count as arrived in steps of maxStreamFrameBytes.
 func (s *Stream) SetIdleTimeout(timeout time.Duration) {
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()

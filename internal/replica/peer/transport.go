@@ -25,6 +25,8 @@ type sessionTransport interface {
 	isClosed() bool
 	// startWrite is writePair without blocking. If finish is not nil, it writes the rest, and must run before the next write.
 	startWrite(head, tail []byte) (finish func() error, err error)
+	// expectInput lets reads wait until sizeBytes have arrived, which the other end must be sending. Only the reading goroutine calls it.
+	expectInput(sizeBytes int)
 	// setReadInterrupted makes the reads that would block, including a current one, fail with os.ErrDeadlineExceeded. No input is lost.
 	setReadInterrupted(isInterrupted bool)
 	// limitRetransmission makes the connection fail when its output is not acknowledged for as long as keepalive probes would take.
@@ -46,15 +48,34 @@ type socketTransport struct {
 	stream    net.Conn        // socket, or the TLS connection over batcher.
 	batcher   *batchingSocket // nil without TLS.
 	keepAlive net.KeepAliveConfig
+	write     socketWrite
+}
+
+// socketWrite is one write that does not block. The transport reuses it, so that a write allocates nothing.
+type socketWrite struct {
+	buffers [2][]byte
+	count   int
+	err     error
+	run     func(descriptor uintptr) (isDone bool) // sendBuffers.
+}
+
+func (w *socketWrite) sendBuffers(descriptor uintptr) (isDone bool) {
+	if len(w.buffers[1]) == 0 {
+		w.count, w.err = unix.Write(int(descriptor), w.buffers[0])
+	} else {
+		w.count, w.err = unix.Writev(int(descriptor), w.buffers[:])
+	}
+	return true
 }
 
 // newSocketTransport wraps socket. startTLS is tls.Client or tls.Server, and tlsConfig can be nil.
 func newSocketTransport(socket net.Conn, shardCount int, tlsConfig *tls.Config, startTLS func(net.Conn, *tls.Config) *tls.Conn) *socketTransport {
 	created := &socketTransport{socket: socket.(*net.TCPConn), stream: socket, keepAlive: getKeepAliveConfig(shardCount)}
 	created.rawSocket, _ = created.socket.SyscallConn() // It fails only for a nil socket.
+	created.write.run = created.write.sendBuffers
 	_ = created.socket.SetKeepAliveConfig(created.keepAlive)
 	if tlsConfig != nil {
-		created.batcher = &batchingSocket{Conn: socket}
+		created.batcher = newBatchingSocket(socket, created.rawSocket)
 		created.stream = startTLS(created.batcher, tlsConfig)
 	}
 	return created
@@ -85,12 +106,15 @@ func (t *socketTransport) writePair(head, tail []byte) error {
 }
 
 func (t *socketTransport) writeToStream(head, tail []byte) error {
-	if len(tail) == 0 {
-		_, err := t.stream.Write(head)
+	if t.batcher == nil && len(tail) > 0 {
+		buffers := net.Buffers{head, tail}
+		_, err := buffers.WriteTo(t.socket)
 		return err
 	}
-	buffers := net.Buffers{head, tail}
-	_, err := buffers.WriteTo(t.stream)
+	_, err := t.stream.Write(head)
+	if err == nil && len(tail) > 0 {
+		_, err = t.stream.Write(tail)
+	}
 	return err
 }
 
@@ -101,9 +125,13 @@ func (t *socketTransport) startWrite(head, tail []byte) (finish func() error, er
 	if t.batcher == nil {
 		count, err = t.writeAvailable(head, tail)
 		rest = append(append(buffer[:0], head[min(count, len(head)):]...), tail[max(count-len(head), 0):]...)
-	} else if rest, err = t.batcher.collectRecords(buffer, func() error { return t.writeToStream(head, tail) }); err == nil {
-		count, err = t.writeAvailable(rest, nil)
-		rest = rest[count:]
+	} else {
+		t.batcher.collectRecords(buffer)
+		err = t.writeToStream(head, tail)
+		if rest = t.batcher.takeRecords(); err == nil {
+			count, err = t.writeAvailable(rest, nil)
+			rest = rest[count:]
+		}
 	}
 	if err != nil || len(rest) == 0 {
 		batchPool.Put(buffer)
@@ -119,22 +147,19 @@ func (t *socketTransport) startWrite(head, tail []byte) (finish func() error, er
 
 // writeAvailable writes as much of head and tail as the socket takes at once.
 func (t *socketTransport) writeAvailable(head, tail []byte) (int, error) {
-	var result struct {
-		count int
-		err   error
+	w := &t.write
+	w.buffers, w.count = [2][]byte{head, tail}, 0
+	err := t.rawSocket.Write(w.run)
+	if w.buffers = [2][]byte{}; err == nil && !errors.Is(w.err, unix.EAGAIN) && !errors.Is(w.err, unix.EINTR) {
+		err = w.err
 	}
-	err := t.rawSocket.Write(func(descriptor uintptr) bool {
-		if len(tail) == 0 {
-			result.count, result.err = unix.Write(int(descriptor), head)
-		} else {
-			result.count, result.err = unix.Writev(int(descriptor), [][]byte{head, tail})
-		}
-		return true
-	})
-	if err == nil && !errors.Is(result.err, unix.EAGAIN) && !errors.Is(result.err, unix.EINTR) {
-		err = result.err
+	return max(w.count, 0), err
+}
+
+func (t *socketTransport) expectInput(sizeBytes int) {
+	if t.batcher != nil {
+		t.batcher.expectedBytes = sizeBytes
 	}
-	return max(result.count, 0), err
 }
 
 // setReadInterrupted relies on crypto/tls, which can continue a read after a timeout.
