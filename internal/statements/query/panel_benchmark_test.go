@@ -160,9 +160,9 @@ func BenchmarkDrainedShard(b *testing.B) {
 func BenchmarkDrainingShard(b *testing.B) {
 	const queriesPerPart, partRows, queriesPerRound = 16, 48_000, 256
 	shard, random, keyBounds := newDrainedShard(b), rand.New(rand.NewPCG(1, 1)), &part.KeyBoundsCache{}
-	c := startCluster(b, 1)
-	c.tables["events"], shard.table.ShardCount = shard.table, 1
-	node, queryCount := c.nodes["s1r1"], 0
+	c := startCluster(b, 2) // The shard of the coordinator is empty.
+	c.tables["events"], shard.table.ShardCount = shard.table, 2
+	node, queryCount := c.nodes["s2r1"], 0
 	node.executor.config.Projections = shard.projections
 	node.partitions[shard.table.UUID] = shard.partitions
 	node.setIntercept(func(_ context.Context, _ part.ReadOptions, snapshot *part.Snapshot) error {
@@ -183,7 +183,7 @@ func BenchmarkDrainingShard(b *testing.B) {
 					b.StartTimer()
 				}
 				text := workload.BuildCampaignPanelQuery("events", random.Uint32(), panels[random.IntN(len(panels))], drainTime)
-				_, _, err := node.runFormatted(fmt.Sprint(text, " SETTINGS optimize_use_projections = ", column.ToByte(usesRollup)), "TSV")
+				_, _, err := c.nodes["s1r1"].runFormatted(fmt.Sprint(text, " SETTINGS optimize_use_projections = ", column.ToByte(usesRollup)), "TSV")
 				require.NoError(b, err)
 			}
 		})
