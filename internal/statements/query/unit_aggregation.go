@@ -120,9 +120,9 @@ func (u *unitAggregation) OpenUnit(unit scan.Unit) (label int, isSkipped bool) {
 		isRepeated = cache.find(key) != nil
 		u.isRepeated[key] = isRepeated
 	}
-	key.firstFile, key.hasWindow = unit.Files[0], unit.Window != nil
+	key.firstFile, key.hasWindow = unit.Files[0].GetSerialNumber(), unit.Window != nil
 	switch entry := cache.find(key); {
-	case entry == nil || !slices.Equal(entry.files, unit.Files):
+	case entry == nil || entry.files != part.HashFiles(unit.Files):
 	case entry.states == nil:
 		return 0, false
 	case !key.hasWindow || entry.window.Covers(unit.Window):
@@ -155,7 +155,7 @@ func (u *unitAggregation) addRows(ctx context.Context, rows operator.Stream, tot
 		if err != nil {
 			return err
 		}
-		cache.store(unit.key, &unitStates{unit.Files, states, unit.Window})
+		cache.store(unit.key, &unitStates{part.HashFiles(unit.Files), states, unit.Window})
 	}
 	isSmall := total.IsWithin(maximumUnitGroups, maximumUnitStateBytes)
 	for key, isRepeated := range u.isRepeated {

@@ -4,10 +4,11 @@ import (
 	"crypto/sha256"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql/cast"
-	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 // unitCacheShare is the size of a unitCache, as a divisor of the memory of queries.
@@ -18,13 +19,13 @@ const unitCacheShare = 32
 type unitKey struct {
 	table     *schema.Table
 	digest    [sha256.Size]byte // Of the steps and the conditions.
-	firstFile *part.File        // If it is nil, the entry only records that such an aggregation has had few groups.
+	firstFile uint64            // Its serial number. If that is 0, the entry only records that such an aggregation has had few groups.
 	hasWindow bool
 }
 
 // unitStates is immutable.
 type unitStates struct {
-	files  []*part.File
+	files  xxh3.Uint128  // See part.HashFiles.
 	states *column.Block // Nil if they are too large.
 	// window, if not nil, has the times of the rows. The time is then a further key of states, and the first.
 	window *cast.Limits
@@ -49,8 +50,8 @@ func dropFirstColumn(block *column.Block) *column.Block {
 }
 
 func (u *unitStates) measureBytes() int {
-	const entryBytes, fileBytes = 512, 256 // It keeps the handle of a removed file in memory.
-	sizeBytes := entryBytes + fileBytes*len(u.files)
+	const entryBytes = 512
+	sizeBytes := entryBytes
 	if u.states != nil {
 		for _, vector := range u.states.Vectors {
 			sizeBytes += column.MeasureCapacity(vector)

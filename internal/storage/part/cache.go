@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -13,7 +14,7 @@ import (
 type CacheOptions struct {
 	// MaximumOpenFiles is exceeded only by files that are being read at that moment. The default is 512.
 	MaximumOpenFiles int
-	// MaximumMemoryBytes bounds footers, segment indexes and string dictionaries, and the decoded blocks of lookups. Those get at most
+	// MaximumMemoryBytes bounds footers, segment indexes, string dictionaries and each LookupCopy, and the decoded blocks of lookups. Those get at most
 	// a quarter of it, and are evicted first. The default is 192 MiB.
 	MaximumMemoryBytes int64
 }
@@ -23,6 +24,8 @@ type Cache struct {
 	fs      vfs.FS
 	options CacheOptions
 	monitor readMonitor
+	// fileCount is the number of Files that the cache has created.
+	fileCount atomic.Uint64
 
 	mutex       sync.Mutex // Guards the fields below, and the descriptor and entries of every File.
 	descriptors list.List  // Of *descriptor, most recently used first.
@@ -45,12 +48,12 @@ func NewCache(fs vfs.FS, options CacheOptions) *Cache {
 
 // NewFile returns the part at path. It performs no I/O. A rowCount other than 0 is checked against the footer.
 func (c *Cache) NewFile(path string, rowCount uint64) *File {
-	return &File{cache: c, path: path, rowCount: rowCount}
+	return c.NewIdentifiedFile(path, rowCount, "", 0)
 }
 
 // NewIdentifiedFile is NewFile for a part whose partition and digest are known. A file with others is corrupt.
 func (c *Cache) NewIdentifiedFile(path string, rowCount uint64, partitionID string, attemptIDSum uint64) *File {
-	return &File{cache: c, path: path, rowCount: rowCount, partitionID: partitionID, attemptIDSum: attemptIDSum}
+	return &File{cache: c, serialNumber: c.fileCount.Add(1), path: path, rowCount: rowCount, partitionID: partitionID, attemptIDSum: attemptIDSum}
 }
 
 // Close closes the open files. A file that is being read is closed when that read ends.
@@ -148,6 +151,7 @@ type entryKind int64
 const (
 	sparseIndexEntry entryKind = iota + 1 // A parsed block has kind 0.
 	granuleEntry
+	copyEntry // Its offset is a hash.
 )
 
 func (c *Cache) getList(key cacheKey) *entryList {
@@ -198,6 +202,15 @@ func loadCached[T any](key cacheKey, load func() (T, int, error)) (T, error) {
 	}
 	c.enforceMemoryLimit()
 	return value, nil
+}
+
+func removeCached(key cacheKey) {
+	c := key.file.cache
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if element := c.elements[key]; element != nil {
+		c.evictEntry(element.Value.(*cacheEntry))
+	}
 }
 
 // growCached adds extraBytes to the size of value, if that is still the cached one of key.

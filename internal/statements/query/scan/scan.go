@@ -92,6 +92,7 @@ type scanner struct {
 	// fileConditions compare a column of a fixed width with constants, or depend on one time. They are decided for all files of a partition at once.
 	fileConditions conditionSet
 	keyIntervals   []keyInterval // Nil unless the scan is a lookup.
+	buildCount     atomic.Int32  // Of copies.
 
 	cutoff       *operator.Cutoff // Nil unless ORDER BY ... LIMIT sorts by one of Columns first.
 	cutoffColumn int

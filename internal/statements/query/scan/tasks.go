@@ -25,7 +25,8 @@ type task struct {
 	deletes *part.RowFilter
 	// undecided holds the conditions that the statistics have not proved true.
 	undecided conditionSet
-	label     int // See UnitHandler.
+	label     int  // See UnitHandler.
+	isCopy    bool // The whole file is that of a part.LookupCopy, which has no deleted rows.
 }
 
 // taskStack hands tasks to workers. Its order makes a single worker read a part from start to end.

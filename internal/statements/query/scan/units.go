@@ -36,20 +36,22 @@ type UnitHandler interface {
 }
 
 // addFileTasks adds a task for each of the selected files, unless Request.Units skips it.
-func (w *worker) addFileTasks(partition *part.Partition, selected []selectedRange) {
-	var small []task
+func (w *worker) addFileTasks(whole task, selected []selectedRange) {
+	partition, small := whole.partition.Partition, w.smallTasks[:0]
 	for _, r := range selected {
 		switch next := (task{file: partition.Files[r.index], undecided: r.undecided}); {
 		case w.Units == nil:
 			w.subtasks = append(w.subtasks, next)
 		case next.file.RowCount() >= minimumUnitRows:
 			window, windowConditions := w.findWindow(partition, r)
-			w.addUnit([]task{next}, window, windowConditions)
+			w.subtasks = append(w.subtasks, w.openUnit([]task{next}, window, windowConditions)...)
 		default:
 			small = append(small, next)
 		}
 	}
-	w.addUnit(small, nil, 0)
+	if w.smallTasks = small; len(small) > 0 {
+		w.addTasksWithCopies(whole, w.openUnit(small, nil, 0))
+	}
 }
 
 // findWindow returns the Unit.Window of a file, and the conditions that it replaces.
@@ -72,7 +74,8 @@ func (w *worker) findWindow(partition *part.Partition, file selectedRange) (wind
 	return window, conditions
 }
 
-func (w *worker) addUnit(tasks []task, window *cast.Limits, windowConditions conditionSet) {
+// openUnit returns tasks with their label, or nil if Request.Units skips them.
+func (w *worker) openUnit(tasks []task, window *cast.Limits, windowConditions conditionSet) []task {
 	unit, undecided, rowCount := Unit{Files: make([]*part.File, len(tasks)), Window: window}, conditionSet(0), uint64(0)
 	for index, t := range tasks {
 		unit.Files[index], undecided, rowCount = t.file, undecided|t.undecided, rowCount+t.file.RowCount()
@@ -87,13 +90,13 @@ func (w *worker) addUnit(tasks []task, window *cast.Limits, windowConditions con
 	if isRepeatable {
 		var isSkipped bool
 		if label, isSkipped = w.Units.OpenUnit(unit); isSkipped {
-			return
+			return nil
 		}
 	}
-	for _, t := range tasks {
-		t.label = label
-		w.subtasks = append(w.subtasks, t)
+	for index := range tasks {
+		tasks[index].label = label
 	}
+	return tasks
 }
 
 // describeCondition returns a text that determines for which values of Request.Columns c is true, or "" if more than its expression does.

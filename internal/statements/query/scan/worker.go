@@ -42,6 +42,8 @@ type worker struct {
 	releaseBuffers func()
 	deleteReader   *part.Reader // Nil until used. It has its own buffers.
 	passed         []uint32
+	smallTasks     []task
+	copiedFiles    []*part.File
 	literalFlags   []uint8
 	result         column.Block
 }
@@ -80,7 +82,7 @@ func (w *worker) waitForSlot(ctx context.Context) error {
 }
 
 func (w *worker) runTask(ctx context.Context, next *task) error {
-	if next.file != nil && next.segment == nil && next.segmentNumber == 0 {
+	if next.file != nil && next.segment == nil && next.segmentNumber == 0 && !next.isCopy {
 		if hasRows, err := w.selectInserts(next); !hasRows {
 			return err
 		}
@@ -96,7 +98,7 @@ func (w *worker) runTask(ctx context.Context, next *task) error {
 		return w.splitPartition(t)
 	case t.granules != nil:
 		return w.readGranules(ctx, t)
-	case t.segmentNumber == 0 && t.undecided == 0 && len(w.output) == 0 && t.isInsertSelected == nil && t.deletes == nil:
+	case t.segmentNumber == 0 && t.undecided == 0 && len(w.output) == 0 && t.isInsertSelected == nil && t.deletes == nil && !t.isCopy:
 		rowCount, err := w.Snapshot.Deletes.CountStoredRows(t.file)
 		if err != nil {
 			return err
@@ -110,7 +112,7 @@ func (w *worker) runTask(ctx context.Context, next *task) error {
 
 func (w *worker) splitPartition(t task) error {
 	selected, err := w.selectFiles(t.partition.Partition, t.undecided)
-	w.addFileTasks(t.partition.Partition, selected)
+	w.addFileTasks(t, selected)
 	if w.cutoff != nil && w.cutoff.Key.Descending {
 		slices.Reverse(w.subtasks) // Newer parts tend to hold greater values.
 	}
