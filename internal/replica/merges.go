@@ -266,6 +266,9 @@ func (g *group) writeMerge(
 			return cmp.Or(file.SyncData(), worker.Acquire(ctx))
 		}
 	}
+	if getLane(*job) == largeLane && countSmallMergeWorkers(g.host.config.MergeMemoryBytes) > 2 { // Smaller nodes lack the cores or the memory.
+		options.SpareCore = worker.NewSpareCore(ctx)
+	}
 	options.CreateScratchFile, options.Budget = g.createScratchFile, g.host.merges.memory
 	var summary part.Summary
 	mergeError := worker.Acquire(ctx)

@@ -168,7 +168,7 @@ func (b *Builder) writeSegments(blocks []*column.Block, load func(schema.Column)
 	rowBytes := b.measureRows(blocks, len(b.rows))
 	for rows := b.rows; len(rows) > 0; {
 		rowCount := b.planSegment(rows, rowBytes)
-		if err := b.writer.WriteSegment(rows[:rowCount], b.plan.Granules, load); err != nil {
+		if err := b.writer.WriteSegment(rows[:rowCount], b.plan.Granules, load, nil); err != nil {
 			return err
 		}
 		rows = rows[rowCount:]
