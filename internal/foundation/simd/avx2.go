@@ -48,7 +48,7 @@ func clampAVX2(values, excesses []uint32, limit uint32) int
 //go:noescape
 func shiftInAVX2(words []uint64, values []byte, minimum, flip uint64, bitCount, laneBytes int)
 
-// findRunsAVX2 stores the runs that end within the first len(runEnds) values of 4 bytes. One more value must follow those.
+// findRunsAVX2 stores the runs that end within the first len(runEnds) values of 4 or 8 bytes. One more value must follow those.
 //
 //go:noescape
-func findRunsAVX2(runValues []byte, runEnds []uint16, values []byte) int
+func findRunsAVX2(runValues []byte, runEnds []uint16, values []byte, laneBytes int) int

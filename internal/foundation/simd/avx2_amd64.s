@@ -236,7 +236,25 @@ TEXT ·clampAVX2(SB), NOSPLIT, $0-64
 	VPADDW    X4, X3, X3;          \
 	COUNT_BITS
 
-TEXT ·findRunsAVX2(SB), NOSPLIT, $0-80
+// WIDE_RUNS_STEP is RUNS_STEP for 4 values of 8 bytes. Each selects two lanes of 4 bytes, and R10 has the same bits only once.
+#define WIDE_RUNS_STEP \
+	VMOVDQU   (SI)(AX*8), Y0;      \
+	VPCMPEQQ  8(SI)(AX*8), Y0, Y1; \
+	VMOVMSKPS Y1, BX;              \
+	VMOVMSKPD Y1, R10;             \
+	XORL      $0xff, BX;           \
+	XORL      $0xf, R10;           \
+	VPMOVZXBD (R9)(BX*8), Y2;      \
+	VPERMD    Y0, Y2, Y0;          \
+	VMOVDQU   Y0, (DI)(DX*8);      \
+	VPMOVZXBW (R9)(R10*8), X2;     \
+	VPADDW    X3, X2, X2;          \
+	VMOVQ     X2, (R8)(DX*2);      \
+	VPADDW    X4, X3, X3;          \
+	POPCNTL   R10, R10;            \
+	ADDQ      R10, DX
+
+TEXT ·findRunsAVX2(SB), NOSPLIT, $0-88
 	MOVQ     runValues_base+0(FP), DI
 	MOVQ     runEnds_base+24(FP), R8
 	MOVQ     runEnds_len+32(FP), CX
@@ -246,8 +264,16 @@ TEXT ·findRunsAVX2(SB), NOSPLIT, $0-80
 	VPSRLW   $15, X3, X3
 	VPSLLW   $3, X3, X4
 	XORL     DX, DX
-	FOR_WHOLE_VECTORS(8, RUNS_STEP, loop)
-	MOVQ     DX, ret+72(FP)
+	CMPQ     laneBytes+72(FP), $8
+	JEQ      lanes8
+	FOR_WHOLE_VECTORS(8, RUNS_STEP, loop4)
+	MOVQ     DX, ret+80(FP)
+	RETURN
+
+lanes8:
+	VPSLLW $2, X3, X4
+	FOR_WHOLE_VECTORS(4, WIDE_RUNS_STEP, loop8)
+	MOVQ   DX, ret+80(FP)
 	RETURN
 
 #define SHIFT_IN_STEP(LOAD, size) \

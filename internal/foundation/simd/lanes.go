@@ -137,8 +137,8 @@ func FindRuns[T Unsigned](runValues []T, runEnds []uint16, values []T) int {
 		return last + 1
 	}
 	start := 0
-	if count := countAVX2Values[T](len(values) - 1); count > 0 && getSize[T]() == 4 {
-		last, start, previous = findRunsAVX2(getBytes(runValues), runEnds[:count], getBytes(values)), count, values[count]
+	if count := countAVX2Values[T](len(values) - 1); count > 0 && getSize[T]() >= 4 {
+		last, start, previous = findRunsAVX2(getBytes(runValues), runEnds[:count], getBytes(values), getSize[T]()), count, values[count]
 	}
 	for index, value := range values[start:] {
 		last += convertBool(value != previous)

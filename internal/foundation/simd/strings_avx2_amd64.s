@@ -1,7 +1,7 @@
 #include "textflag.h"
 #include "loop_amd64.h"
 
-// These functions read up to 32 bytes past the end of a string. Each stops at a string for which those bytes, or the string itself,
+// The first three functions read up to 32 bytes past the end of a string. Each stops at a string for which those bytes, or the string itself,
 // lie outside the capacity of data, and leaves it to its caller.
 
 // The count of strings by which a prefetch precedes the use of its cache line.
@@ -249,4 +249,50 @@ done:
 	SUBQ output_base+0(FP), DI
 	MOVQ AX, count+104(FP)
 	MOVQ DI, sizeBytes+112(FP)
+	RETURN
+
+TEXT ·splitStringsAVX2(SB), NOSPLIT, $0-88
+	MOVQ data_base+0(FP), DI
+	MOVQ data_len+8(FP), DX
+	MOVQ data_cap+16(FP), R9
+	MOVQ ends_base+24(FP), R10
+	MOVQ ends_len+32(FP), R8
+	MOVQ input_base+48(FP), SI
+	MOVQ input_len+56(FP), R11
+	SUBQ $128, R9
+	SUBQ $128, R11
+	XORL AX, AX
+	XORL BX, BX
+	JMP  check
+
+string:
+	CMPQ       BX, R11
+	JGE        done
+	CMPQ       DX, R9
+	JGT        done
+	MOVBLZX    (SI)(BX*1), CX
+	TESTB      CX, CX
+	JMI        done
+	PREFETCHT0 2048(SI)(BX*1)
+	PREFETCHT0 2048(DI)(DX*1)
+	VMOVDQU    1(SI)(BX*1), Y0
+	VMOVDQU    33(SI)(BX*1), Y1
+	VMOVDQU    65(SI)(BX*1), Y2
+	VMOVDQU    97(SI)(BX*1), Y3
+	VMOVDQU    Y0, (DI)(DX*1)
+	VMOVDQU    Y1, 32(DI)(DX*1)
+	VMOVDQU    Y2, 64(DI)(DX*1)
+	VMOVDQU    Y3, 96(DI)(DX*1)
+	LEAQ       1(BX)(CX*1), BX
+	ADDQ       CX, DX
+	MOVL       DX, (R10)(AX*4)
+	INCQ       AX
+
+check:
+	CMPQ AX, R8
+	JLT  string
+
+done:
+	MOVQ AX, count+72(FP)
+	MOVQ DX, sizeBytes+80(FP)
 	RETURN

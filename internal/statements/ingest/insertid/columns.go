@@ -12,6 +12,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/simd"
 )
 
 // ColumnSetHasher computes the ContentHash of an insert, batch by batch.
@@ -256,13 +257,8 @@ func (h *ColumnSetHasher) addStrings(hasher *columnHasher, t *column.Type, vecto
 }
 
 func (h *ColumnSetHasher) writeLengths(hasher *columnHasher, offsets []uint32) {
-	ends := offsets[1:]
-	lengths := slices.Grow(h.lengths.Values[:0], len(ends))[:len(ends)]
-	start := offsets[0]
-	for row, end := range ends {
-		lengths[row], start = end-start, end
-	}
-	h.lengths.Values = lengths
+	h.lengths.Values = column.Resize(h.lengths.Values, len(offsets)-1)
+	simd.ComputeDeltas(h.lengths.Values, offsets, 0)
 	h.writeStream(hasher, h.lengths.Bytes())
 }
 
