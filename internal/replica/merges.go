@@ -137,7 +137,7 @@ func (g *group) runNextMerges(ctx context.Context, lane int) bool {
 	class := scheduler.Background
 	if lane == smallLane || partCount > urgentMergePartCount {
 		class = scheduler.Merge
-		defer scheduler.Default.ReportMergeBacklog(partCount)()
+		defer scheduler.Default.ReportMergeBacklog(max(partCount, int(g.files.WriteCache.GetProtectedShare()*fullCachePartCount)))()
 	}
 	wait.Wake(g.host.merges.wakeups[lane])
 	batchError := g.tasks.run(ctx, func(ctx context.Context) error { return g.runMergeBatch(ctx, runs, class, options) })

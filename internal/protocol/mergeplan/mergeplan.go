@@ -41,18 +41,16 @@ type Policy struct {
 	// WorkerCount is how many small merges a replica runs at once. A partition can have that many pending, if those beyond
 	// maximumPendingMerges fill a segment.
 	WorkerCount int
-	// RowsPerSecond is the rate of inserts into the table's shard, and PartCount the partition's part count once its pending merges
-	// have ended. See selectSurplus.
-	RowsPerSecond uint64
-	PartCount     int
 
 	pendingCount int // Of small merges. Restrict sets it.
 }
 
 func (p Policy) applyDefaults() Policy {
-	p.MaximumSizeBytes, p.TargetSizeBytes = cmp.Or(p.MaximumSizeBytes, 32<<30), cmp.Or(p.TargetSizeBytes, 4<<30)
-	p.MaximumWidth, p.TargetPartCount, p.AgeScale = cmp.Or(p.MaximumWidth, 100), cmp.Or(p.TargetPartCount, 300), cmp.Or(p.AgeScale, 30*time.Second)
-	return p
+	return Policy{
+		MaximumSizeBytes: cmp.Or(p.MaximumSizeBytes, 32<<30), MaximumWidth: cmp.Or(p.MaximumWidth, 100),
+		TargetSizeBytes: cmp.Or(p.TargetSizeBytes, 4<<30), TablePressure: p.TablePressure, WorkerCount: p.WorkerCount, pendingCount: p.pendingCount,
+		TargetPartCount: cmp.Or(p.TargetPartCount, 300), AgeScale: cmp.Or(p.AgeScale, 30*time.Second),
+	}
 }
 
 // SegmentRows is the most rows in one segment of a part.
@@ -138,14 +136,6 @@ func Select(candidates []Candidate, policy Policy) (start, end int, ok bool) {
 func SelectAll(candidates []Candidate, policy Policy) iter.Seq2[int, int] {
 	return func(yield func(start, end int) bool) {
 		policy, next := policy.applyDefaults(), 0
-		if surplus, isDeferring := selectSurplus(candidates, policy); isDeferring {
-			for _, r := range surplus {
-				if !yield(r.start, r.end) {
-					return
-				}
-			}
-			return
-		}
 		pendingCount := policy.pendingCount
 		if pendingCount < maximumPendingMerges {
 			start, end, ok := Select(candidates, policy)

@@ -150,13 +150,12 @@ func (g *Group) pruneFailedMerges() {
 // have failed do not count as pending, because they may never end.
 func (g *Group) getMergePolicy(partition *manifest.Partition) (mergeplan.Policy, bool) {
 	var pendingBytes []uint64
-	policy := g.config.Limits.MergePolicy
-	policy.RowsPerSecond, policy.PartCount = g.leadership.throughput.GetRates(g.clock.Elapsed).RowsPerSecond, len(partition.Parts)
 	for _, merge := range g.inventory.GetMerges(partition.ID) {
 		if !g.failedMerges[merge.Target] {
 			pendingBytes = append(pendingBytes, merge.SizeBytes)
 		}
 	}
+	policy := g.config.Limits.MergePolicy
 	policy.TablePressure = float64(g.inventory.GetTotals().UnmergedCount) / float64(g.config.Limits.getUnthrottledPartsInTable())
 	return policy.Restrict(g.inventory.GetPartitionTotals(partition.ID).SizeBytes, pendingBytes)
 }

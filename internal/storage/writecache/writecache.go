@@ -144,7 +144,7 @@ func (c *FS) allocateChunks(count int, usage Usage) [][]byte {
 	defer c.mutex.Unlock()
 	isOverShare := func() bool { return usage == ReadSoon && c.chunkCounts[ReadSoon]+count > c.getProtectedLimit() }
 	c.evictWhileLocked(ReadSoon, func(oldest *entry) bool {
-		return (isOverShare() || len(c.freeChunks) < count)
+		return (isOverShare() || len(c.freeChunks) < count) && time.Since(oldest.closeTime) > protectionDuration
 	})
 	if isOverShare() {
 		return nil
