@@ -80,11 +80,10 @@ func (s *batchingSocket) tryReadInput(descriptor uintptr) (isDone bool) {
 		// The kernel then wakes this goroutine once for a frame, not for each packet. TLS reads only while it holds
 		// less than a record, so at least lowWaterBytes will arrive.
 		lowWaterBytes := max(s.expectedBytes-maxRecordBytes, 1)
-		if lowWaterBytes == s.lowWaterBytes {
-			return false
-		}
-		if err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, lowWaterBytes); err == nil {
+		if lowWaterBytes != s.lowWaterBytes && unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, lowWaterBytes) == nil {
 			s.lowWaterBytes = lowWaterBytes
+		}
+		if s.lowWaterBytes <= lowWaterBytes { // Otherwise the wait could last forever.
 			return false
 		}
 	}

@@ -2,7 +2,8 @@ package peer
 
 import "sync"
 
-const queueChunkBytes = 64 << 10
+// queueChunkBytes lets a queueChunk fit an allocation of 32 KiB.
+const queueChunkBytes = 32<<10 - 64
 
 type queueChunk struct {
 	bytes      [queueChunkBytes]byte

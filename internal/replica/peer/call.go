@@ -115,9 +115,6 @@ func (c *Client) registerOrConnect(node *nodeState, slot *sessionSlot, minVersio
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
 	if slot.session != nil && slot.session.multiplexer.connection.version >= minVersion && register(slot.session) {
-		if slot.class == LinkClass {
-			slot.retireSessionLocked()
-		}
 		return nil
 	}
 	if slot.change == nil {

@@ -10,10 +10,11 @@ const (
 	InsertClass
 	// QueryClass carries fragments and their data.
 	QueryClass
-	// LinkClass carries heartbeats and the log. Its caller ends a stream when it suspects the connection, so each stream gets a new session.
-	LinkClass
 	// TransferClass carries long transfers. Up to transferSessionCount have a session each, so that TCP divides a slow link among them.
 	TransferClass
+	// LinkClass carries heartbeats and the log. Its one stream has a connection to itself instead of a session: the caller ends the
+	// stream to replace a silent connection, and the handler reads the socket without a goroutine switch.
+	LinkClass
 )
 
 const (

@@ -31,8 +31,7 @@ func TestOnlyUnusedConnectionsExpire(t *testing.T) {
 	_, client, _ := startFreezableNode(t)
 	runCalls := func(count int) {
 		for range count {
-			client.getNodes()["s1r1"].version.Store(sessionProtocolVersion)
-			stream, err := copyMethod.Open(t.Context(), client, "s1r1", nil)
+			stream, err := copyMethod.WithClass(LinkClass).Open(t.Context(), client, "s1r1", nil)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -80,19 +79,29 @@ func (t *replayTransport) writePair(head, tail []byte) error {
 	return nil
 }
 
-// FuzzServer requires that any input produces only whole frames.
+// FuzzServer requires that any input produces only whole frames, and leaves nothing behind.
 func FuzzServer(f *testing.F) {
 	f.Add([]byte("\x02\x0c\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00copy\x03\x01\x00\x00\x00\x80\x04\x02\x00\x00\x00hi\x05\x00\x00\x00\x00"), false)
 	f.Add([]byte("\x02\xff\xff\xff\xff"), false)
 	f.Add([]byte("\x02\x16\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00\x80\x00\x00\x00\x00\x00\x00\x00\x00list\x0c"), true)
 	f.Add([]byte("\x06\x08\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x02\x09\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00\xff"), true)
+	f.Add([]byte("\x07\x08\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00\x09\x2b\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00"+
+		"\x02\x0c\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00copy\x03\x01\x00\x00\x00\x80\x04\x02\x00\x00\x00hi\x05\x00\x00\x00\x00"+
+		"\x08\x10\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x01\x00\x00\x00\x00"), true)
 	server := newTestServer()
 	f.Fuzz(func(t *testing.T, input []byte, isSession bool) {
 		recorder := &replayTransport{ReadCloser: io.NopCloser(bytes.NewReader(input))}
+		served := newConnection(recorder)
+		served.version, served.class = maxProtocolVersion, InsertClass
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
 		if isSession {
-			server.serveSession(t.Context(), func() {}, newConnection(recorder), "fuzz")
+			server.serveSession(ctx, cancel, served, "fuzz")
 		} else {
-			server.serveStreams(t.Context(), func() {}, newConnection(recorder), "fuzz")
+			server.serveStreams(ctx, cancel, served, "fuzz")
+		}
+		if unreadBytes := server.inputBudget.unreadBytes.Load(); unreadBytes != 0 {
+			t.Fatalf("%d unread bytes are counted after the end of the connection", unreadBytes)
 		}
 		recorder.mutex.Lock()
 		defer recorder.mutex.Unlock()

@@ -30,7 +30,7 @@ func (c *Client) openStream(ctx context.Context, class Class, nodeName, methodNa
 	return stream, nil
 }
 
-// connectStream returns the connection of one stream: over a pipe to the own node, within a session, or from the pool of an earlier release.
+// connectStream returns the connection of one stream: over a pipe to the own node, within a session, or from the pool.
 func (c *Client) connectStream(ctx context.Context, class Class, nodeName string) (opened *connection, err error) {
 	node, err := c.findNode(ctx, nodeName)
 	if err != nil {
@@ -38,6 +38,9 @@ func (c *Client) connectStream(ctx context.Context, class Class, nodeName string
 	}
 	if local := c.config.LocalServer; local != nil && local.config.NodeName == nodeName {
 		return local.openLocalStream()
+	}
+	if class == LinkClass {
+		return c.acquireConnection(ctx, nodeName)
 	}
 	slot := node.selectSlot(class)
 	slot.streamCount.Add(1)

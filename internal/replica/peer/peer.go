@@ -5,7 +5,7 @@
 // stream has its own window, so a handler that does not read delays no other call.
 //
 // A Stream frames messages and raw bytes over a transport of its own. That is a sessionStream, an in-memory pipe
-// for the client's own node, or a pooled connection for an earlier release, whose sessions carry no streams.
+// for the client's own node, or a pooled connection: for LinkClass, and for an earlier release, whose sessions carry no streams.
 //
 // Messages are CBOR, so only exported fields travel, also to the client's own node.
 package peer

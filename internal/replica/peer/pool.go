@@ -12,7 +12,7 @@ const (
 	maxHandshakesPerNode = 2
 )
 
-// connectionPool holds the connections to a node that precedes streamProtocolVersion. Each carries one stream at a time.
+// connectionPool holds the connections that carry one stream at a time: those of LinkClass, and all to a node that precedes streamProtocolVersion.
 type connectionPool struct {
 	// idle is a stack, so that surplus connections stay unused at the bottom and expire.
 	idle []*connection

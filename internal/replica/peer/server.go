@@ -213,7 +213,7 @@ func (s *Server) openLocalStream() (*connection, error) {
 	if s.ctx.Err() != nil {
 		return nil, errors.New("the peer server is closed")
 	}
-	ctx, cancel := context.WithCancel(s.ctx)
+	ctx, cancel := context.WithCancel(context.Background()) // The close of either end cancels it.
 	clientEnd, serverEnd := newPipeTransports()
 	clientEnd.onClose, serverEnd.onClose = cancel, cancel
 	opened, served := newConnection(clientEnd), newConnection(serverEnd)

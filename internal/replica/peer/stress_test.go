@@ -108,7 +108,7 @@ func TestInterruptedStreamsLeaveOthersIntact(t *testing.T) {
 		for index := range workerCount {
 			workers.Go(func() (err error) {
 				for call := 0; call < callCount && err == nil; call++ {
-					err = runCall([]peer.Class{peer.InsertClass, peer.QueryClass}[index%2], max(mathrand.IntN(5)-1, 0))
+					err = runCall([]peer.Class{peer.InsertClass, peer.QueryClass, peer.InsertClass, peer.QueryClass, peer.TransferClass, peer.LinkClass}[index], max(mathrand.IntN(5)-1, 0))
 				}
 				return err
 			})

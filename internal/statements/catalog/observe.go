@@ -20,7 +20,7 @@ const (
 )
 
 // gatherReports calls request for each index below count, and returns the successful replies in that order. The calls that
-// are late continue, because cancelling one closes its connection.
+// are late continue, because cancelling one to v0.3 closes its connection.
 func (c *Catalog) gatherReports(ctx context.Context, count int, timeout time.Duration,
 	request func(ctx context.Context, index int) (*consensus.Report, error), isSufficient func([]consensus.Report) bool,
 ) (reports []consensus.Report, lastError error) {
