@@ -46,6 +46,8 @@ type attempt struct {
 	reservation      replication.Reply
 	parts            []builtPart
 	reply            replication.Reply
+	// observeFirstHolder can be nil.
+	observeFirstHolder func(*node)
 }
 
 func ignoreReply(replication.Reply) {}
@@ -71,12 +73,12 @@ func (r *insertRun) startAttempt() {
 			}
 		}
 		if r.approve == nil || selections == nil {
-			r.stage(a, func(isStaged bool) { r.commitOrRelease(a, isStaged) })
+			r.stageAndCommit(a)
 			return
 		}
 		r.approve(a, selections, func(isApproved bool) {
 			if isApproved {
-				r.stage(a, func(isStaged bool) { r.commitOrRelease(a, isStaged) })
+				r.stageAndCommit(a)
 			} else {
 				r.commitOrRelease(a, false)
 			}
@@ -84,9 +86,34 @@ func (r *insertRun) startAttempt() {
 	})
 }
 
+// stageAndCommit can take the first follower that has the parts for the writer, which then commits early.
+func (r *insertRun) stageAndCommit(a *attempt) {
+	isEarly := r.commitsEarly || !r.profile.isScripted && r.chance(0.5)
+	var resume func() // The rest of the attempt, once the staging has ended.
+	isCommitted := false
+	a.observeFirstHolder = func(holder *node) {
+		if !isEarly || holder == a.leader && !r.commitsEarly || resume != nil || r.isCanceled != nil && r.isCanceled() {
+			return
+		}
+		isCommitted = true
+		r.recordCoverage("early commit")
+		r.commit(a, manifest.ReplicaSet(0).With(holder.replica), func() {
+			r.recordCoverage("late second copy")
+			if isCommitted = false; resume != nil {
+				resume()
+			}
+		})
+	}
+	r.stage(a, func(isStaged bool) {
+		if resume = func() { r.commitOrRelease(a, isStaged) }; !isCommitted {
+			resume()
+		}
+	})
+}
+
 func (r *insertRun) commitOrRelease(a *attempt, isStaged bool) {
 	if isStaged && (r.isCanceled == nil || !r.isCanceled()) {
-		r.commit(a)
+		r.commit(a, 0, nil)
 		return
 	}
 	// Most writers that fail give their ticket back. One that dies does not.
@@ -98,12 +125,19 @@ func (r *insertRun) commitOrRelease(a *attempt, isStaged bool) {
 	r.finishAttempt(replication.Reply{Outcome: replication.Refused})
 }
 
-func (r *insertRun) commit(a *attempt) {
+// commit ends the attempt, or calls handleLateCopy.
+func (r *insertRun) commit(a *attempt, holders manifest.ReplicaSet, handleLateCopy func()) {
 	var parts []insertion.Part
 	for _, part := range a.parts {
 		parts = append(parts, insertion.Part{NewPart: describePart(part.records), Blocks: part.blocks})
 	}
-	a.leader.submit(&replication.Request{Commit: r.decisions.CreateCommit(a.reservation, parts)}, func(reply replication.Reply) {
+	commit := r.decisions.CreateCommit(a.reservation, parts)
+	commit.Holders = holders
+	a.leader.submit(&replication.Request{Commit: commit}, func(reply replication.Reply) {
+		if reply.LacksSecondCopy {
+			handleLateCopy()
+			return
+		}
 		a.reply, r.clients.lastCommitAt = reply, r.now
 		r.decisions.HandleCommitReply(reply)
 		r.observe(a)
@@ -143,8 +177,11 @@ func (g *group) stage(a *attempt, finish func(isStaged bool)) {
 			if g.hasPacks && len(parts) > 1 {
 				n.disk.packTicket(a.reservation.Ticket)
 			}
+			g.oracle.stagedCopyCounts[a.reservation.Ticket]++
 			if successCount++; successCount == 2 {
 				g.schedule(0, finishOnce)
+			} else if successCount == 1 && a.observeFirstHolder != nil {
+				a.observeFirstHolder(n)
 			}
 		})
 	}

@@ -22,6 +22,8 @@ type oracle struct {
 	rows      map[rowKey]*rowFacts
 	isReplay  map[manifest.Ticket]bool // A salvage has reserved it.
 	isCommand map[manifest.Ticket]bool // An operator has started that salvage.
+	// stagedCopyCounts has the number of replicas that have staged all parts of a ticket.
+	stagedCopyCounts map[manifest.Ticket]int
 
 	// final is the applied history with the highest position, and acknowledged the highest that a client has learned.
 	final, acknowledged *history
@@ -65,7 +67,7 @@ func newOracle(g *group) *oracle {
 	return &oracle{
 		group: g, histories: map[historyKey]*history{{}: root}, positions: map[manifest.Position]*history{}, final: root, acknowledged: root,
 		processes: map[manifest.ProcessID]*processFacts{}, contents: map[uint64][]insertRecord{}, rows: map[rowKey]*rowFacts{},
-		isReplay: map[manifest.Ticket]bool{}, isCommand: map[manifest.Ticket]bool{},
+		isReplay: map[manifest.Ticket]bool{}, isCommand: map[manifest.Ticket]bool{}, stagedCopyCounts: map[manifest.Ticket]int{},
 	}
 }
 
@@ -134,6 +136,11 @@ func (o *oracle) observeProposals(p *process, transaction *registry.Transaction)
 
 func (o *oracle) createHistory(p *process, entry *manifest.Entry) *history {
 	index := entry.Position.Index
+	if insert := entry.Insert; insert != nil && len(insert.Parts) > 0 {
+		if count := o.stagedCopyCounts[manifest.Ticket{Epoch: entry.Position.Epoch, Sequence: insert.TicketSequence}]; count < 2 {
+			o.fail("entry %s is proposed with %d staged copies", entry.Position, count)
+		}
+	}
 	parentKey := historyKey{index - 1, entry.PreviousHash}
 	if o.histories[parentKey] == nil {
 		if !o.flags.FromParts {

@@ -52,6 +52,8 @@ func (q *eventQueue) Pop() any {
 // world is a cluster with one table.
 type world struct {
 	hasPacks bool // The parts of a ticket share a file.
+	// commitsEarly makes each writer of a scenario send its commit after the first copy.
+	commitsEarly bool
 	// Only scenarios set these. Without allowsSalvageCommand, a scenario fails if an insert is held at its end.
 	allowsSalvageCommand, canKeyVary bool
 

@@ -180,8 +180,9 @@ func getTicket(entry *manifest.Entry) manifest.Ticket {
 }
 
 // matchTicket selects the files that were staged for the insert entry.
-func matchTicket(entry *manifest.Entry) stagedFilter {
-	ticket := getTicket(entry)
+func matchTicket(entry *manifest.Entry) stagedFilter { return selectTicket(getTicket(entry)) }
+
+func selectTicket(ticket manifest.Ticket) stagedFilter {
 	return func(staged StagedFile) bool { return staged.Ticket == ticket }
 }
 
@@ -213,6 +214,14 @@ func getInsertedFile(position manifest.Position, part manifest.NewPart) File {
 func (v *Inventory) Holds(entry *manifest.Entry, part manifest.NewPart) bool {
 	local, file := v.partitions[part.Partition], getInsertedFile(entry.Position, part)
 	return local != nil && (local.findStaged(file, matchTicket(entry)) >= 0 || local.hasFile(file))
+}
+
+// HasStagedParts reports whether each of parts has a staged file of ticket.
+func (v *Inventory) HasStagedParts(ticket manifest.Ticket, parts []manifest.NewPart) bool {
+	return !slices.ContainsFunc(parts, func(part manifest.NewPart) bool {
+		local := v.partitions[part.Partition]
+		return local == nil || local.findStaged(getInsertedFile(manifest.Position{}, part), selectTicket(ticket)) < 0
+	})
 }
 
 // HoldsAll reports whether Holds is true for every part of the unapplied insert entry. Each report asks that again.

@@ -78,7 +78,7 @@ func (g *Group) reserveTicket(request *reservation.Request) Reply {
 	}
 	return Reply{
 		Ticket: grant.Ticket, Verdicts: grant.Verdicts, Delay: grant.Delay, IsFenceInWindow: grant.IsFenceInWindow, SalvageLookupTicket: grant.SalvageLookupTicket,
-		Version: g.manifest.Version, ClockSeconds: shard.ClockSeconds, ReservedIndex: g.manifest.Index(),
+		Version: g.manifest.Version, ClockSeconds: shard.ClockSeconds, ReservedIndex: g.manifest.Index(), AcceptsEarlyCommit: true,
 	}
 }
 

@@ -163,6 +163,7 @@ func (g *Group) rewind(progress *followerProgress) {
 
 func (g *Group) flushLeader() {
 	l := g.leadership
+	g.resumeEarlyCommits()
 	g.updateOwnProgress()
 	if commitIndex := l.getQuorumMatch(); commitIndex > l.commitIndex {
 		l.commitIndex, g.following.commitIndex = commitIndex, commitIndex

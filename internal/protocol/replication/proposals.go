@@ -27,6 +27,7 @@ type proposalState struct {
 	queue        []*manifest.Entry // Not sent to the registry yet.
 	sentIndex    uint64            // Entries above it are certain not to be in the registry.
 	waiters      []waiter          // By index.
+	earlyCommits []earlyCommit
 	reads        []readWaiter
 	checkedRound uint64 // The last read index round after whose start the registry has confirmed the leader.
 	insertedAt   time.Duration
@@ -49,7 +50,7 @@ type readWaiter struct {
 	deadline       time.Duration
 }
 
-func (p *proposalState) isIdle() bool { return len(p.queue)+len(p.waiters) == 0 }
+func (p *proposalState) isIdle() bool { return len(p.queue)+len(p.waiters)+len(p.earlyCommits) == 0 }
 
 func (p *proposalState) takeQueued(maxBytes int) []*manifest.Entry {
 	batch := slices.Clip(manifest.TakeBatch(p.queue, maxBytes))
@@ -268,6 +269,9 @@ func (g *Group) failRequests() {
 	refusal := refuseTransiently(errcode.TableIsReadOnly, reason)
 	for _, read := range l.proposals.reads {
 		g.reply(read.id, refusal)
+	}
+	for _, early := range l.proposals.earlyCommits {
+		g.reply(early.id, refusal)
 	}
 	for _, request := range l.merges.requests {
 		g.reply(request.id, refusal)

@@ -45,6 +45,8 @@ type Commit struct {
 	Ticket     manifest.Ticket `cbor:"1,keyasint,omitzero"`
 	Insert     manifest.Insert `cbor:"2,keyasint,omitzero"`
 	IsDelivery bool            `cbor:"80,keyasint,omitempty"` // From the insert queue.
+	// Holders, if not empty, is the only replica that has staged the parts so far. It needs Reply.AcceptsEarlyCommit.
+	Holders manifest.ReplicaSet `cbor:"90,keyasint,omitempty"`
 }
 
 // Drop removes parts whose TTL has passed under the schema of Version.
@@ -119,6 +121,10 @@ type Reply struct {
 	SalvageLookupTicket manifest.Ticket `cbor:"67,keyasint,omitzero"`
 	// Delay is the time for which the writer of a Reserve waits before it builds its parts, or after a refusal before it asks again.
 	Delay time.Duration `cbor:"30,keyasint,omitempty"`
+	// AcceptsEarlyCommit says that the leader of a Reserve knows Commit.Holders. One of v0.4 would ignore it.
+	AcceptsEarlyCommit bool `cbor:"90,keyasint,omitempty"`
+	// LacksSecondCopy accompanies the refusal of a Commit with Holders whose ticket stays open.
+	LacksSecondCopy bool `cbor:"91,keyasint,omitempty"`
 	// NeedsRegistryCheck accompanies the refusal of a Read that one follower has confirmed. Position is valid if a
 	// later read of the registry passes registry.Guard.ConfirmsPosition.
 	NeedsRegistryCheck bool `cbor:"57,keyasint,omitempty"`
@@ -148,6 +154,8 @@ func (g *Group) Submit(id uint64, request *Request) {
 	switch {
 	case request.Reserve != nil:
 		g.reply(id, g.reserveTicket(request.Reserve))
+	case request.Commit != nil && !g.hasSecondCopy(request.Commit):
+		g.holdEarlyCommit(id, request.Commit)
 	case request.Commit != nil:
 		g.commitTicket(id, request.Commit)
 	case request.Read != nil:

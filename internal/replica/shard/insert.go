@@ -212,20 +212,39 @@ func (i *insertRun) attempt(ctx context.Context) (replication.Reply, error) {
 		go i.releaseTicket(context.WithoutCancel(ctx), i.group, grant.Ticket, false)
 		return replication.Reply{}, err
 	}
-	startTime = time.Now()
-	if err := staging.waitForQuorum(ctx); err != nil {
+	reply, err := i.commitStaged(ctx, grant, parts, staging)
+	if err != nil {
 		for _, node := range staging.nodes {
 			i.startRouteCheck(node.Name)
 		}
 		go i.releaseTicket(context.WithoutCancel(ctx), i.group, grant.Ticket, true)
 		return replication.Reply{Outcome: replication.Refused, Code: errcode.TooFewLiveReplicas, Message: "fewer than two replicas stored the rows: " + err.Error()}, nil
 	}
-	i.recordStage(insertstage.Store, startTime)
 	stopRenewals()
-	reply := i.commit(ctx, i.decisions.CreateCommit(grant, parts))
 	defer i.recordStage(insertstage.ThirdReplica, time.Now())
 	staging.trackPendingTransfers(i.IsBackfill)
 	return reply, nil
+}
+
+// commitStaged fails if fewer than two replicas store the parts. Nothing has been logged then.
+func (i *insertRun) commitStaged(ctx context.Context, grant replication.Reply, parts []insertion.Part, staging *stagedAttempt) (replication.Reply, error) {
+	leader := grant.Ticket.Epoch.GetReplica()
+	leaderState := i.getPendingTransfers(staging.nodes[leader].Name)
+	for isEarly := grant.AcceptsEarlyCommit && leaderState.allowsEarlyCommit(); ; isEarly = false {
+		startTime := time.Now()
+		err := staging.waitForHolders(ctx, func() bool { return isEarly && staging.isLeaderNext(leader) })
+		if i.recordStage(insertstage.Store, startTime); err != nil {
+			return replication.Reply{}, err
+		}
+		commit := i.decisions.CreateCommit(grant, parts)
+		if staging.holders.Len() < quorumSize {
+			commit.Holders = staging.holders
+		}
+		if reply := i.commit(ctx, commit); !reply.LacksSecondCopy {
+			return reply, nil
+		}
+		leaderState.lateCopyAt.Store(time.Now().UnixNano())
+	}
 }
 
 func (i *insertRun) commit(ctx context.Context, commit *replication.Commit) replication.Reply {

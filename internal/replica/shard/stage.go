@@ -34,6 +34,9 @@ const (
 	// maxPendingBytes bounds the memory that a frozen replica holds up. It fetches what it has missed.
 	maxPendingBytes = 32 << 20
 
+	// earlyCommitPause is how long a writer commits only after two copies once that of the leader was late. The third replica can be faster.
+	earlyCommitPause = time.Second
+
 	// unstageTimeout is how long a refusal waits for the deletion of its staged files.
 	unstageTimeout = 2 * time.Second
 )
@@ -43,6 +46,11 @@ type pendingTransfers struct {
 	pendingBytes atomic.Int64
 	succeededAt  atomic.Int64 // Unix nanoseconds.
 	quorumAt     atomic.Int64 // The same, of the last transfer that was one of the first two.
+	lateCopyAt   atomic.Int64 // The same, of the last early commit that the node has refused because it lacked its copy.
+}
+
+func (p *pendingTransfers) allowsEarlyCommit() bool {
+	return time.Since(time.Unix(0, p.lateCopyAt.Load())) > earlyCommitPause
 }
 
 func (c *Client) getPendingTransfers(nodeName string) *pendingTransfers {
@@ -169,9 +177,15 @@ func (a *stagedAttempt) start(ctx context.Context, parts []Part, release func())
 	}
 }
 
-// waitForQuorum returns nil once two replicas have made the parts durable.
-func (a *stagedAttempt) waitForQuorum(ctx context.Context) error {
-	for a.holders.Len() < quorumSize {
+// isLeaderNext reports whether this node is the only holder, and the transfer to the replica leader is still running.
+func (a *stagedAttempt) isLeaderNext(leader int) bool {
+	local := a.local.Load()
+	return local != nil && local.node.Shard == a.group.Shard && a.holders.Has(local.node.Replica) && !(a.holders | a.failed).Has(leader) && len(a.finished) == 0
+}
+
+// waitForHolders returns nil once two replicas have made the parts durable, or isSufficient holds.
+func (a *stagedAttempt) waitForHolders(ctx context.Context, isSufficient func() bool) error {
+	for a.holders.Len() < quorumSize && !isSufficient() {
 		if err := a.waitForTransfer(ctx); err != nil {
 			return err
 		}
