@@ -60,6 +60,9 @@ const (
 	// A run of segmentPartCount parts with an effective width of segmentWidth ends at SegmentRows. Such a merge reads each block and
 	// dictionary of its sources once, and costs a fifth less for each row than a wider one (journal/merge-selection.md).
 	segmentPartCount, segmentWidth = 8, 4
+	// Those limits spare large inserts a pass. Once a partition has 1/crowdedDivisor of Policy.TargetPartCount, half a segment of parts
+	// with up to largeBatchRows suffices, because the batches of a long flood would collect between its segments until pressure merged those again.
+	crowdedDivisor, largeBatchRows = 2, SegmentRows / 3
 	// partOverheadBytes expresses the fixed cost of a part as bytes. It makes all tiny parts count as equal.
 	partOverheadBytes = 16 << 10
 	// mergeOverheadBytes expresses the log entry and the syncs of a merge as bytes.
@@ -86,11 +89,11 @@ func getWeight(candidate Candidate) float64 {
 
 // run is candidates[start:end].
 type run struct {
-	start, end               int
-	totalBytes, largestBytes float64 // Including partOverheadBytes.
-	squaredBytes             float64 // The sum of the squares of the sizes.
-	rowCount                 uint64
-	isFull                   bool // It fills a segment or the width, so waiting would add nothing.
+	start, end                int
+	totalBytes, largestBytes  float64 // Including partOverheadBytes.
+	squaredBytes              float64 // The sum of the squares of the sizes.
+	rowCount, largestRowCount uint64
+	isFull                    bool // It fills a segment or the width, so waiting would add nothing.
 }
 
 func (r run) getGain() float64 { return r.totalBytes / r.largestBytes }
@@ -98,6 +101,12 @@ func (r run) getGain() float64 { return r.totalBytes / r.largestBytes }
 // getEffectiveWidth returns the count of equal parts whose merge would be worth as much. Unlike the gain, it is hardly lowered
 // by one large batch among many small ones.
 func (r run) getEffectiveWidth() float64 { return r.totalBytes * r.totalBytes / r.squaredBytes }
+
+// isWorthSegment reports whether r, to which the next part would add too many rows, is merged as one segment.
+func (r run) isWorthSegment(isCrowded bool) bool {
+	return r.end-r.start >= segmentPartCount && r.getEffectiveWidth() >= segmentWidth ||
+		isCrowded && r.rowCount >= SegmentRows/2 && r.largestRowCount <= largeBatchRows
+}
 
 // mayHoldSegmentFrom reports whether r exceeds a segment and includes the part start. Such a run can begin with the
 // result of an earlier merge, which a run from start would not rewrite.
@@ -164,11 +173,11 @@ func findRun(candidates []Candidate, start int, policy Policy) run {
 			break
 		}
 		nextRowCount := current.rowCount + candidates[index].RowCount
-		if index-start >= segmentPartCount && current.rowCount <= SegmentRows && nextRowCount > SegmentRows && current.getEffectiveWidth() >= segmentWidth {
+		if current.rowCount <= SegmentRows && nextRowCount > SegmentRows && current.isWorthSegment(len(candidates) > policy.TargetPartCount/crowdedDivisor) {
 			current.isFull = true
 			return current
 		}
-		current.rowCount = nextRowCount
+		current.rowCount, current.largestRowCount = nextRowCount, max(current.largestRowCount, candidates[index].RowCount)
 		weight := getWeight(candidates[index])
 		if weight > current.largestBytes {
 			current.largestBytes = weight

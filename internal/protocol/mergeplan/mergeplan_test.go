@@ -39,17 +39,26 @@ func getUnevenBytes(meanCount float64) func(*rand.Rand) uint64 {
 	}
 }
 
+// getCollectedBytes returns the size of a live insert, or of a batch of 10 to 30 inserts of a backlog.
+func getCollectedBytes(random *rand.Rand) uint64 {
+	if random.IntN(2) == 0 {
+		return batchBytes / 2
+	}
+	return batchBytes * (10 + random.Uint64N(21))
+}
+
 var (
-	unevenBulkIngest   = load{"uneven flood in 180 s", 5400, time.Second / 30, getUnevenBytes(5)}
-	largeBulkIngest    = load{"uneven flood of large batches in 60 s", 2000, time.Second / 33, getUnevenBytes(10)}
-	fastBulkIngest     = load{"flood in 30 s", 6000, 5 * time.Millisecond, getBatchBytes}
-	slowBulkIngest     = load{"flood in 120 s", 7200, time.Second / 60, func(random *rand.Rand) uint64 { return batchBytes >> (random.IntN(6) / 5) }}
-	combinedBulkIngest = load{"combined flood in 40 s", 2400, time.Second / 60, getCombinedBytes}
-	liveLoad           = load{"10 inserts/s for 2 h", 72_000, 100 * time.Millisecond, func(*rand.Rand) uint64 { return batchBytes / 2 }}
-	unevenLiveLoad     = load{"80 combined inserts/s for 100 s", 8000, time.Second / 80, func(random *rand.Rand) uint64 { return batchBytes / 2 * uint64(1+random.ExpFloat64()/2) }}
-	largeInserts       = load{"100,000 rows every 2 s for 6 h", 10_800, 2 * time.Second, func(*rand.Rand) uint64 { return 10 * batchBytes }}
-	trickle            = load{"1 small insert/10 s for 12 h", 4320, 10 * time.Second, func(*rand.Rand) uint64 { return 8000 }}
-	mixedLoad          = load{"10 mixed inserts/s for 1 h", 36_000, 100 * time.Millisecond, func(random *rand.Rand) uint64 { return 2000 << random.IntN(1+random.IntN(13)) }}
+	collectedBulkIngest = load{"flood of 200,000 rows in each batch for 100 s", 1800, time.Second / 18, getCollectedBytes}
+	unevenBulkIngest    = load{"uneven flood in 180 s", 5400, time.Second / 30, getUnevenBytes(5)}
+	largeBulkIngest     = load{"uneven flood of large batches in 60 s", 2000, time.Second / 33, getUnevenBytes(10)}
+	fastBulkIngest      = load{"flood in 30 s", 6000, 5 * time.Millisecond, getBatchBytes}
+	slowBulkIngest      = load{"flood in 120 s", 7200, time.Second / 60, func(random *rand.Rand) uint64 { return batchBytes >> (random.IntN(6) / 5) }}
+	combinedBulkIngest  = load{"combined flood in 40 s", 2400, time.Second / 60, getCombinedBytes}
+	liveLoad            = load{"10 inserts/s for 2 h", 72_000, 100 * time.Millisecond, func(*rand.Rand) uint64 { return batchBytes / 2 }}
+	unevenLiveLoad      = load{"80 combined inserts/s for 100 s", 8000, time.Second / 80, func(random *rand.Rand) uint64 { return batchBytes / 2 * uint64(1+random.ExpFloat64()/2) }}
+	largeInserts        = load{"100,000 rows every 2 s for 6 h", 10_800, 2 * time.Second, func(*rand.Rand) uint64 { return 10 * batchBytes }}
+	trickle             = load{"1 small insert/10 s for 12 h", 4320, 10 * time.Second, func(*rand.Rand) uint64 { return 8000 }}
+	mixedLoad           = load{"10 mixed inserts/s for 1 h", 36_000, 100 * time.Millisecond, func(random *rand.Rand) uint64 { return 2000 << random.IntN(1+random.IntN(13)) }}
 )
 
 // simulatedPart is an active part, or the sources of a running merge.
@@ -164,7 +173,7 @@ func TestAmplificationAndPartCounts(t *testing.T) {
 		maximumPeakCount     int
 	}{
 		{fastBulkIngest, 1, 300}, {slowBulkIngest, 1, 300}, {combinedBulkIngest, 1, 150}, {unevenBulkIngest, 1, 300}, {largeBulkIngest, 1, 300}, {unevenLiveLoad, 1, 200},
-		{liveLoad, 3, 200}, {trickle, 15, 20}, {mixedLoad, 3.5, 400},
+		{collectedBulkIngest, 1, 300}, {liveLoad, 3, 200}, {trickle, 15, 20}, {mixedLoad, 3.5, 400},
 	} {
 		s := &simulation{}
 		if s.insertAll(test.load); s.getAmplification() > test.maximumAmplification || s.peakCount > test.maximumPeakCount {
