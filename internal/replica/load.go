@@ -88,6 +88,17 @@ func (h *Host) FindFasterReplica() string {
 	return ""
 }
 
+// ListSyncedReplicas returns the other replicas of this node's shard that are reachable, and in sync in every group.
+func (h *Host) ListSyncedReplicas() (nodeNames []string) {
+	loads := h.loads.getLoads()
+	for replica, process := range h.links.getProcesses() {
+		if process != 0 && replica != h.node.Replica && loads[replica].IsInSync {
+			nodeNames = append(nodeNames, h.names[replica])
+		}
+	}
+	return nodeNames
+}
+
 // selectFasterReplica returns own if that is idle, or no other is much faster.
 func selectFasterReplica(loads [topology.ReplicaCount]load, own int) int {
 	selected, duration := own, loads[own].estimateDuration()/slowdownFactor

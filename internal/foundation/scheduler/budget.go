@@ -21,7 +21,9 @@ const (
 	// maxCostPerSlot bounds the cost of one query, so that a long one does not delay the start of others. The weights govern the rest.
 	maxCostPerSlot = 50 * time.Millisecond
 	// Cores that other threads or processes saturate show as a late timer. Each query then also pays for wakeupsPerQuery times the
-	// lateness above toleratedWakeupDelay, as if it held a slot for that long.
+	// lateness above toleratedWakeupDelay, as if it held a slot for that long. With fewer than wakeupQueryCount other queries it pays
+	// less, because so few cannot be the cause.
+	wakeupQueryCount                      = 4
 	toleratedWakeupDelay, wakeupsPerQuery = 2 * time.Millisecond, 16
 	// maxWakeupSample limits the effect of a pause of the process.
 	maxWakeupSample = 25 * time.Millisecond
@@ -58,10 +60,11 @@ func (b *budget) refill(now time.Time) {
 func (b *budget) isExhausted() bool { return b.debt > burstTimePerSlot*time.Duration(b.slotCount) }
 
 // prepay charges the mean cost at the start. Otherwise all waiting queries would start before the first had used a slot.
-func (b *budget) prepay(query *queryState) {
+func (b *budget) prepay(query *queryState, otherCount int) {
 	query.prepaidCost = b.meanCost
 	b.debt += b.meanCost
-	b.charge(query, time.Duration(b.share*float64(wakeupsPerQuery*max(b.wakeupDelay-toleratedWakeupDelay, 0))))
+	wakeupTime := wakeupsPerQuery * max(b.wakeupDelay-toleratedWakeupDelay, 0) * time.Duration(min(otherCount, wakeupQueryCount)) / wakeupQueryCount
+	b.charge(query, time.Duration(b.share*float64(wakeupTime)))
 }
 
 func (b *budget) charge(query *queryState, cost time.Duration) {

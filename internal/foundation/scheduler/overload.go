@@ -53,13 +53,17 @@ func (d *overloadDetector) recordStart(now time.Time, hasQueue bool) {
 	d.intervalStartTime, d.hasQueue = now, hasQueue
 }
 
+func (d *overloadDetector) estimateInterval(now time.Time) time.Duration {
+	return max(d.startInterval, now.Sub(d.intervalStartTime)/averageLength, 10*time.Microsecond)
+}
+
 // update returns how many of the waiting queries must be refused. That is 0 unless a flood has filled the queue before the coordinators
 // knew the threshold, or the rate of starts has fallen. Those queries would keep the threshold at its maximum long after the flood.
 func (d *overloadDetector) update(now time.Time, waitingCount int) (evictionCount int) {
 	if d.threshold = 0; now.Sub(d.lastExcessTime) > burstInterval {
 		d.firstExcessTime, d.offeredCount = now, 0
 	}
-	interval := max(d.startInterval, now.Sub(d.intervalStartTime)/averageLength, 10*time.Microsecond)
+	interval := d.estimateInterval(now)
 	countStarts := func(period time.Duration) float64 { return float64(period) / float64(interval) }
 	isFlood, limit := d.offeredCount > burstCount, max(countStarts(toleratedDelay), minToleratedCount)
 	if !isFlood {
@@ -76,6 +80,13 @@ func (d *overloadDetector) update(now time.Time, waitingCount int) (evictionCoun
 		d.threshold = min((excessCount-float64(evictionCount))/responseCount, maxThreshold)
 	}
 	return evictionCount
+}
+
+// GetQueueDelay returns an estimate of the time until the last waiting query starts.
+func (s *Scheduler) GetQueueDelay() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Duration(len(s.queries.waiting)) * s.overload.estimateInterval(time.Now())
 }
 
 // GetThreshold returns the least priority that a new query needs on this node. It is 0 without overload.

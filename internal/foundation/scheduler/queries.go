@@ -125,7 +125,7 @@ func (s *Scheduler) startQueries(now time.Time) {
 			t := q.waiting[0]
 			q.waiting, q.started = slices.Delete(q.waiting, 0, 1), append(q.started, t)
 			q.startedCount, q.lastStartTime, t.query.lastActiveTime = q.startedCount+1, now, now
-			s.budget.prepay(t.query)
+			s.budget.prepay(t.query, len(q.waiting)+len(q.started)-1)
 			s.overload.recordStart(now, len(q.waiting) > 0)
 			close(t.query.dequeued)
 		}

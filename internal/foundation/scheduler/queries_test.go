@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -103,18 +104,30 @@ func TestComputingWorkerKeepsItsSlot(t *testing.T) {
 	})
 }
 
-// Other processes saturate the cores, so queries that hold a slot only briefly must still start slowly.
-func TestLateTimerSlowsStarts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, startCount := New(2), 0
-		for endTime := time.Now().Add(20 * time.Second); time.Now().Before(endTime); startCount++ {
-			s.mutex.Lock()
-			s.budget.recordWakeupDelay(time.Second)
-			s.mutex.Unlock()
-			require.NoError(t, runQuery(t.Context(), s, time.Now(), 0, time.Millisecond, 0))
-		}
-		if startCount < 200 || startCount > 1000 {
-			t.Errorf("%d queries have started, expected about 500 in place of 5,000", startCount)
-		}
-	})
+// Other processes saturate the cores, so concurrent queries must start slowly, although they hold a slot only briefly.
+func TestLateTimerSlowsConcurrentQueries(t *testing.T) {
+	for clientCount, expectedCount := range map[int]int64{1: 2500, 8: 210} {
+		synctest.Test(t, func(t *testing.T) {
+			s, endTime := New(2), time.Now().Add(10*time.Second)
+			var startCount atomic.Int64
+			var clients sync.WaitGroup
+			clients.Go(func() {
+				for ; time.Now().Before(endTime); time.Sleep(time.Millisecond) {
+					s.mutex.Lock()
+					s.budget.recordWakeupDelay(time.Second)
+					s.mutex.Unlock()
+				}
+			})
+			for range clientCount {
+				clients.Go(func() {
+					for time.Now().Before(endTime) && runQuery(t.Context(), s, time.Now(), 0, time.Millisecond, 0) == nil {
+						startCount.Add(1)
+					}
+				})
+			}
+			if clients.Wait(); startCount.Load() < expectedCount*8/10 || startCount.Load() > expectedCount*12/10 {
+				t.Errorf("%d queries of %d clients have started, expected about %d", startCount.Load(), clientCount, expectedCount)
+			}
+		})
+	}
 }

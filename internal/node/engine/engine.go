@@ -89,8 +89,8 @@ func New(config Config) *Engine {
 	e.executor = query.New(query.Config{
 		Topology: config.Topology, NodeName: config.NodeName, PeerClient: config.PeerClient, PeerServer: config.PeerServer,
 		Tables: tableResolver{e}, OpenSnapshot: config.Host.OpenSnapshot, Queue: config.Host, MemoryLimitBytes: config.QueryMemoryLimitBytes,
-		FindFasterReplica: config.Host.FindFasterReplica,
-		Disk:              config.QueryDisk, Projections: config.Projections, RunFragment: e.runFragment, FormatVersion: config.Host.GetFormatVersion,
+		FindFasterReplica: config.Host.FindFasterReplica, ListSyncedReplicas: config.Host.ListSyncedReplicas,
+		Disk: config.QueryDisk, Projections: config.Projections, RunFragment: e.runFragment, FormatVersion: config.Host.GetFormatVersion,
 	})
 	e.kafka = kafka.New(kafka.Config{Services: e.getViewServices(), Topology: config.Topology, Node: e.node,
 		PeerClient: config.PeerClient, PeerServer: config.PeerServer, IsLeader: config.Host.IsLeader, FormatVersion: config.Host.GetFormatVersion, Logger: config.Logger})

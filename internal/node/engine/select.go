@@ -32,7 +32,7 @@ func (x *execution) runQuery(ctx context.Context, statement *sql.Select, output 
 	request, hasStarted := x.newUserRequest(statement), false
 	request.Progress = &x.progress
 	if output == x.output {
-		request.InterruptOutput = x.session.InterruptOutput
+		request.InterruptOutput, request.OutputSlot = x.session.InterruptOutput, x.session.OutputSlot
 	}
 	request.OnStart = func(stale bool) {
 		if hasStarted = true; x.session.OnStart != nil {

@@ -33,6 +33,7 @@ type Session struct {
 	ProgressInterval time.Duration
 	// InterruptOutput, if not nil, makes a blocked write to the client fail. Another goroutine calls it.
 	InterruptOutput func()
+	OutputSlot      *query.OutputSlot // See query.Request.
 
 	admission query.Admission // Set by ParseQuery.
 }

@@ -87,9 +87,6 @@ func TestCoordinatorRefusesBeforeFanOut(t *testing.T) {
 func TestOverloadedReplicaAnnouncesItsThreshold(t *testing.T) {
 	t.Parallel()
 	c, _ := startTwoShards(t)
-	for _, name := range []string{"s1r1", "s2r1"} {
-		c.nodes[name].executor.scheduler = scheduler.New(2)
-	}
 	coordinator, replica := c.nodes["s1r1"], c.nodes["s2r1"]
 	finish := overloadNode(t, replica)
 	// The coordinator knows no threshold yet. The refusal is final, although the other replicas are idle.
@@ -123,7 +120,6 @@ func TestQueryOfDDLPassesQueue(t *testing.T) {
 	t.Parallel()
 	c, _ := startTwoShards(t)
 	for _, node := range c.nodes {
-		node.executor.scheduler = scheduler.New(1)
 		node.executor.thresholds.highest, node.executor.thresholds.receiveTime = announcement{NodeName: "s9r1", Threshold: 1000}, time.Now().Add(time.Hour)
 	}
 	request, err := newRequest(countQuery)

@@ -13,8 +13,10 @@ import (
 
 	"lodestone.example/lodestone.git/internal/format"
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/replica/peer/peertest"
 	"lodestone.example/lodestone.git/internal/sql"
@@ -58,6 +60,7 @@ func startCluster(t testing.TB, shardCount int) *testCluster {
 			Tables: node, OpenSnapshot: node.openSnapshot,
 			RunFragment: func(ctx context.Context, _ Fragment, run func(context.Context) error) error { return run(ctx) },
 		})
+		node.executor.scheduler = scheduler.New(cores.Count()) // A shared queue would take one query of many shards for a flood.
 		// A busy test machine must not cause a failover.
 		node.executor.timing.unresponsiveDelay, node.executor.timing.stallDelay, node.executor.timing.heartbeatTimeout = time.Hour, time.Hour, time.Hour
 		c.nodes[name] = node

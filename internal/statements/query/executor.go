@@ -55,6 +55,8 @@ type Config struct {
 	Queue        Queue             // Only a table with an insert queue needs it.
 	// FindFasterReplica, if not nil, returns the replica of this node's shard that should scan in its place, or "".
 	FindFasterReplica func() string
+	// ListSyncedReplicas, if not nil, returns the other replicas of this node's shard that can scan at once.
+	ListSyncedReplicas func() []string
 	// MemoryLimitBytes bounds the memory of all queries on this node. 0 means 384 MiB for each core.
 	MemoryLimitBytes int64
 	// Disk holds what exceeds the memory. If it is nil, such a query fails.
@@ -89,6 +91,8 @@ type Request struct {
 	OnStart func(stale bool)
 	// InterruptOutput, if not nil, makes a blocked call of the output fail. Another goroutine calls it.
 	InterruptOutput func()
+	// OutputSlot, if not nil, lets the encoding of a large result hold a slot. The output must pass each wait to it.
+	OutputSlot *OutputSlot
 	// QueryID and QueryText name the statement in its fragments.
 	QueryID, QueryText string
 	// Admission is optional. IsForWrite says that the statement is part of DDL, an archive or an insert. It then needs none, and does not wait behind queries.
@@ -137,6 +141,7 @@ type Executor struct {
 	timing            timing
 	scheduler         *scheduler.Scheduler
 	thresholds        thresholdExchange
+	replicaQueues     replicaQueues
 	retries           retryBudget
 	leases            leaseTable
 	dictionaries      dictionaryCache
@@ -159,6 +164,7 @@ func New(config Config) *Executor {
 	e.dictionaries.memory, e.dictionaries.entries = operator.NewMemory(e.memory, "the dictionaries", limitBytes/dictionaryShare), map[plan.DictionaryKey]*cachedDictionary{}
 	dictionaryMethod.Handle(config.PeerServer, e.serveDictionary)
 	bucketMethod.Handle(config.PeerServer, e.serveBucket)
+	queueDelayMethod.Handle(config.PeerServer, e.serveQueueDelay)
 	thresholdMethod.Handle(config.PeerServer, e.serveThreshold)
 	leaseMethod.Handle(config.PeerServer, e.serveLease)
 	fragmentMethod.Handle(config.PeerServer, e.serveFragment)

@@ -1,8 +1,74 @@
 package query
 
-import "slices"
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/replica/peer"
+)
 
 // A coordinator does not know the loads of other shards. So the first replica that it asks can name a faster one instead.
+// While queries wait for their start, the replicas of a shard also compare their queues. Otherwise the slowest node, or the one to which
+// it redirects, would limit the queries of the cluster, beside idle replicas.
+
+const (
+	// queueDelayMargin is the difference between two queues that is worth a redirect.
+	queueDelayMargin = 200 * time.Millisecond
+	// A replica with a queue asks the others at most once in queueExchangeInterval. An answer is valid for queueDelayLifetime.
+	queueExchangeInterval, queueDelayLifetime = 100 * time.Millisecond, time.Second
+)
+
+// queueDelayMethod tells a replica the caller's delay, and returns its own.
+var queueDelayMethod = peer.NewMethod[queueDelay, queueDelay]("query.queue_delay")
+
+type queueDelay struct {
+	NodeName    string
+	Delay       time.Duration
+	receiveTime time.Time
+}
+
+// replicaQueues is safe for concurrent use.
+type replicaQueues struct {
+	delays       sync.Map // The last queueDelay of each other replica, by its name.
+	exchangeTime atomic.Pointer[time.Time]
+}
+
+func (q *replicaQueues) record(received queueDelay) {
+	received.receiveTime = time.Now()
+	q.delays.Store(received.NodeName, received)
+}
+
+func (q *replicaQueues) findDelay(nodeName string) (delay time.Duration, isKnown bool) {
+	if value, ok := q.delays.Load(nodeName); ok && time.Since(value.(queueDelay).receiveTime) < queueDelayLifetime {
+		return value.(queueDelay).Delay, true
+	}
+	return 0, false
+}
+
+func (e *Executor) serveQueueDelay(_ context.Context, received *queueDelay) (*queueDelay, error) {
+	e.replicaQueues.record(*received)
+	return &queueDelay{NodeName: e.node.Name, Delay: e.scheduler.GetQueueDelay()}, nil
+}
+
+// exchangeQueueDelays does not wait for the answers.
+func (e *Executor) exchangeQueueDelays(ownDelay time.Duration, nodeNames []string) {
+	last := e.replicaQueues.exchangeTime.Load()
+	if last != nil && time.Since(*last) < queueExchangeInterval || !e.replicaQueues.exchangeTime.CompareAndSwap(last, new(time.Now())) {
+		return
+	}
+	for _, nodeName := range nodeNames {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), e.timing.heartbeatTimeout)
+			defer cancel()
+			if answer, err := queueDelayMethod.Call(ctx, e.config.PeerClient, nodeName, &queueDelay{NodeName: e.node.Name, Delay: ownDelay}); err == nil {
+				e.replicaQueues.record(*answer)
+			}
+		}()
+	}
+}
 
 // redirectError ends an attempt whose replica has named another.
 type redirectError struct{ nodeName string }
@@ -18,10 +84,26 @@ func (t *target) allowRedirect() {
 
 // findRedirect returns the replica that should run f in place of this node, or "".
 func (e *Executor) findRedirect(f *fragment) string {
-	if !f.MayRedirect || e.config.FindFasterReplica == nil {
+	ownDelay, selected := e.scheduler.GetQueueDelay(), ""
+	if ownDelay >= queueDelayMargin/2 && e.config.ListSyncedReplicas != nil {
+		nodeNames, leastDelay := e.config.ListSyncedReplicas(), ownDelay-queueDelayMargin
+		e.exchangeQueueDelays(ownDelay, nodeNames)
+		for _, nodeName := range nodeNames {
+			if delay, isKnown := e.replicaQueues.findDelay(nodeName); isKnown && delay < leastDelay {
+				selected, leastDelay = nodeName, delay
+			}
+		}
+	}
+	if selected == "" && e.config.FindFasterReplica != nil {
+		fasterName := e.config.FindFasterReplica()
+		if delay, _ := e.replicaQueues.findDelay(fasterName); delay <= ownDelay {
+			selected = fasterName
+		}
+	}
+	if !f.MayRedirect {
 		return ""
 	}
-	return e.config.FindFasterReplica()
+	return selected
 }
 
 // followRedirect tries fasterName next, unless that is suspected or has been tried, and slowerName after it.

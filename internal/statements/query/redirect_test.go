@@ -41,3 +41,20 @@ func TestSlowReplicaScansIfFasterOneHasStopped(t *testing.T) {
 	}
 	c.checkItemQueries(false)
 }
+
+func TestRedirectAvoidsLongerQueue(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	busy, slow := c.nodes["s1r1"].executor, c.nodes["s1r2"].executor
+	busy.config.ListSyncedReplicas = func() []string { return []string{"s1r2"} }
+	c.setFasterReplicas(map[string]string{"s1r2": "s1r1"})
+	f := &fragment{MayRedirect: true}
+	if nodeName := slow.findRedirect(f); nodeName != "s1r1" {
+		t.Errorf("redirected to %q without a queue, expected s1r1", nodeName)
+	}
+	overloadNode(t, c.nodes["s1r1"])
+	waitUntil(t, "only the replica with the queue redirects", func() bool { return busy.findRedirect(f) == "s1r2" && slow.findRedirect(f) == "" })
+	if nodeName := busy.findRedirect(&fragment{}); nodeName != "" {
+		t.Errorf("redirected to %q without MayRedirect", nodeName)
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 )
 
@@ -21,6 +22,25 @@ const (
 	outputGracePeriod = time.Second
 )
 
+// minimumSlotBytes is the size of the values from which their encoding holds a slot.
+const minimumSlotBytes = 32 << 10
+
+// OutputSlot is the slot of the scheduler that the output of a query holds while it encodes a block. Its zero value is ready.
+type OutputSlot struct {
+	ctx    context.Context
+	worker *scheduler.Worker // Nil outside WriteBlock.
+}
+
+// RunWithoutSlot calls run, which can wait for the client. Only the goroutine that is in a method of the output may call it.
+func (s *OutputSlot) RunWithoutSlot(run func() error) error {
+	s.worker.Release()
+	if err := run(); err != nil {
+		return err
+	}
+	_ = s.worker.Acquire(s.ctx) // The query notices the end of ctx, and the output must not stop within a row.
+	return nil
+}
+
 // resultWriter passes the result of a statement to the client.
 type resultWriter struct {
 	execution *execution
@@ -29,6 +49,7 @@ type resultWriter struct {
 	output    column.BlockWriter
 	expansion int // See estimateExpansion.
 
+	encoder      *scheduler.Worker
 	buffer       *column.Block
 	reservation  *operator.Reservation // Of buffer, and of its encoding by output.
 	isWriting    atomic.Bool
@@ -42,7 +63,7 @@ func newResultWriter(x *execution, fields []column.Field, request *Request, outp
 	})
 	return &resultWriter{
 		execution: x, fields: fields, request: request, output: output, expansion: estimateExpansion(fields),
-		buffer: column.NewBlock(fields), reservation: x.environment.Memory.NewReservation(), lastFlush: time.Now(),
+		buffer: column.NewBlock(fields), reservation: x.environment.Memory.NewReservation(), lastFlush: time.Now(), encoder: x.task.NewWorker(),
 	}
 }
 
@@ -85,7 +106,7 @@ func (w *resultWriter) writeStream(ctx context.Context, stream operator.Stream) 
 	if err != nil {
 		return err
 	}
-	if err := w.flush(); err != nil || totals == nil {
+	if err := w.flush(ctx); err != nil || totals == nil {
 		return err
 	}
 	return w.output.WriteTotals(totals)
@@ -110,7 +131,7 @@ func (w *resultWriter) add(ctx context.Context, block *column.Block) error {
 				return err
 			}
 		}
-		return w.flush()
+		return w.flush(ctx)
 	})
 }
 
@@ -138,7 +159,7 @@ func (w *resultWriter) watchOutput(ctx context.Context) (stop func()) {
 	}
 }
 
-func (w *resultWriter) flush() error {
+func (w *resultWriter) flush(ctx context.Context) error {
 	w.isWriting.Store(true)
 	defer w.isWriting.Store(false)
 	if !w.isHeaderSent {
@@ -150,7 +171,15 @@ func (w *resultWriter) flush() error {
 			return err
 		}
 	}
-	w.execution.task.AddOverhead(time.Duration(w.buffer.SizeBytes()) * byteOverhead)
+	sizeBytes := w.buffer.SizeBytes()
+	w.execution.task.AddOverhead(time.Duration(sizeBytes) * byteOverhead)
+	if slot := w.request.OutputSlot; slot != nil && sizeBytes >= minimumSlotBytes {
+		if err := w.encoder.Acquire(ctx); err != nil {
+			return err
+		}
+		*slot = OutputSlot{ctx: ctx, worker: w.encoder}
+		defer func() { w.encoder.Release(); *slot = OutputSlot{} }()
+	}
 	blockRows := cmp.Or(w.execution.session.Settings.MaxBlockSize, w.buffer.RowCount)
 	for start := 0; start < w.buffer.RowCount; start += blockRows {
 		if err := w.output.WriteBlock(w.buffer.Slice(start, min(start+blockRows, w.buffer.RowCount))); err != nil {

@@ -2,12 +2,15 @@ package query
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -62,4 +65,24 @@ func TestAggregationKeepsSlot(t *testing.T) {
 			t.Errorf("two aggregations of 1 ms took %v on one slot, expected 2 ms", time.Since(start))
 		}
 	})
+}
+
+// HANG-207.
+func TestEncodingHoldsSlotUnlessItWaits(t *testing.T) {
+	t.Parallel()
+	node := startCluster(t, 1).nodes["s1r1"]
+	countHeldSlots := func() int { return cores.Count() - node.executor.scheduler.CountIdleSlots() }
+	request, err := newRequest("SELECT number FROM numbers(10000)")
+	require.NoError(t, err)
+	request.OutputSlot = &OutputSlot{}
+	var counts []int
+	_, err = node.executor.Run(t.Context(), request, &blockCollector{onBlock: func() error {
+		counts = append(counts, countHeldSlots())
+		err := request.OutputSlot.RunWithoutSlot(func() error { counts = append(counts, countHeldSlots()); return nil })
+		counts = append(counts, countHeldSlots())
+		return err
+	}})
+	if counts = append(counts, countHeldSlots()); err != nil || !slices.Equal(counts, []int{1, 0, 1, 0}) {
+		t.Errorf("error %v and the held slots %v, expected 1 while encoding, and 0 in a wait and at the end", err, counts)
+	}
 }

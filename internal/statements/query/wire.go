@@ -197,13 +197,13 @@ func (r *reporter) reportStart() error {
 }
 
 func (e *Executor) serveFragment(ctx context.Context, f *fragment, stream *peer.Stream) error {
-	if nodeName := e.findRedirect(f); nodeName != "" {
-		return stream.Send(report{IsLast: true, FasterReplica: nodeName})
-	}
 	e.registerFragment(f)
 	task := e.newTask(&f.Session)
 	defer task.Finish()
 	task.AddOverhead(fragmentOverhead)
+	if nodeName := e.findRedirect(f); nodeName != "" {
+		return stream.Send(report{IsLast: true, FasterReplica: nodeName})
+	}
 	r := &reporter{stream: stream}
 	preempted, preempt := context.WithCancelCause(context.Background())
 	defer preempt(nil)

@@ -15,6 +15,7 @@ import (
 	"lodestone.example/lodestone.git/internal/format/compress"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/httpwire"
+	"lodestone.example/lodestone.git/internal/statements/query"
 )
 
 const (
@@ -32,6 +33,7 @@ type response struct {
 	writer      http.ResponseWriter
 	controller  *http.ResponseController
 	bufferLimit int
+	slot        query.OutputSlot
 	// segments holds bufferedBytes of output. Each ends where a call of Write did.
 	segments      [][]byte
 	bufferedBytes int
@@ -62,7 +64,15 @@ func (r *response) getOutput() io.Writer {
 	return r
 }
 
-func (r *response) Write(data []byte) (int, error) {
+func (r *response) Write(data []byte) (count int, err error) {
+	err = r.slot.RunWithoutSlot(func() error {
+		count, err = r.write(data)
+		return err
+	})
+	return count, err
+}
+
+func (r *response) write(data []byte) (int, error) {
 	if r.exceptionTag == "" {
 		if r.bufferedBytes+len(data) <= r.bufferLimit {
 			if err := r.memory.reserve(r.bufferedBytes + len(data)); err != nil {

@@ -269,6 +269,7 @@ func (x *statement) execute(parsed sql.Statement) error {
 	}
 	x.response.needsChunks = strings.EqualFold(formatName, "Native") && x.request.ProtoAtLeast(1, 1)
 	output := &resultWriter{Writer: writer, response: &x.response, formatName: formatName}
+	x.session.OutputSlot = &x.response.slot
 	x.session.InterruptOutput = func() {
 		x.response.memory.cancelWait()
 		_ = x.response.controller.SetWriteDeadline(time.Now()) // It fails only if writes do.

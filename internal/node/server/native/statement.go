@@ -22,6 +22,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
+	"lodestone.example/lodestone.git/internal/statements/query"
 )
 
 const (
@@ -51,6 +52,7 @@ type statement struct {
 	batchKey           *batchKey       // Nil unless unconfirmedBatches tracks the insert.
 	// blockBuffer holds a block before compression.
 	blockBuffer []byte
+	outputSlot  query.OutputSlot
 }
 
 // runQuery handles a Query packet. If it returns nil, it has appended EndOfStream.
@@ -173,6 +175,7 @@ func (s *statement) execute(session *engine.Session, parsed sql.Statement) error
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	defer cancel(nil)
 	s.startPeek(cancel)
+	session.OutputSlot = &s.outputSlot
 	session.InterruptOutput = func() { _ = s.socket.SetWriteDeadline(time.Now()) } // It fails only if writes do.
 	session.OnStart = func(isStale bool) {
 		if isStale {
@@ -428,7 +431,7 @@ func (s *statement) WriteBlock(block *column.Block) error {
 	if len(s.output.Buf) < flushBytes {
 		return nil
 	}
-	return s.flush()
+	return s.outputSlot.RunWithoutSlot(s.flush)
 }
 
 // WriteTotals implements column.BlockWriter.
