@@ -18,13 +18,13 @@ import (
 
 // HANG-200, HANG-207 and HANG-300. The clients are more than the queues tolerate, whatever the speed of the machine.
 func TestQueryFloodIsRefusedBeforeFanOutAndSparesInsertsAndDDL(t *testing.T) {
-	const clientCount, insertCount = 400, 10
+	const clientCount, insertCount, maxPairConnections = 400, 10, 3
 	cluster := clustertest.Start(t, localcluster.Options{Shards: 2, Coordinators: 1, NodeCores: 1})
 	coordinator, replica := cluster.ListReplicas(1)[0], cluster.ListReplicas(2)[0]
 	coordinator.Query(t, "CREATE TABLE ids (id UInt64) ENGINE = MergeTree ORDER BY id")
 	coordinator.Query(t, "CREATE TABLE live (id UInt64) ENGINE = MergeTree ORDER BY id")
 	for shard := 1; shard <= 2; shard++ {
-		coordinator.Query(t, fmt.Sprintf("INSERT INTO ids SETTINGS insert_shard_id = %d SELECT number FROM numbers(100000)", shard))
+		coordinator.Query(t, fmt.Sprintf("INSERT INTO ids SETTINGS insert_shard_id = %d SELECT number FROM numbers(30000)", shard))
 	}
 	const shortQuery = "SELECT countIf(cityHash64(toString(id)) > 0 AND id < 7) FROM ids WHERE cityHash64(toString(id + 1)) > 0 SETTINGS use_query_condition_cache = 0"
 	queries := []string{shortQuery, "SELECT count() FROM ids WHERE id IN (" + strings.Repeat("0, 1, 2, 3, 4, 5, ", 300) + "6)"}
@@ -94,6 +94,8 @@ func TestQueryFloodIsRefusedBeforeFanOutAndSparesInsertsAndDDL(t *testing.T) {
 			t.Errorf("no query was refused at the stage %s", stage)
 		}
 	}
-	t.Logf("%d answered, %d refused, %v connections", answeredCount.Load(), refusedCount.Load(), countOutcomes("lodestone_peer_connections_total"))
+	if count, limit := countOutcomes("lodestone_peer_connections_total"), maxPairConnections*len(cluster.Nodes)*(len(cluster.Nodes)-1); count > float64(limit) {
+		t.Errorf("the nodes have opened %v connections for %d answered queries, expected at most %d", count, answeredCount.Load(), limit)
+	}
 	coordinator.WaitForResult(t, "SELECT count() FROM live", fmt.Sprint(insertCount-3+2))
 }

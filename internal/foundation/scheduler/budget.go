@@ -13,7 +13,9 @@ const (
 	// The share falls from 1 to backfillQueryShare as backfills rise to fullBackfillLoad of the slots.
 	backfillQueryShare, fullBackfillLoad = 0.2, 0.1
 	// Below minBackfillLoad the share is idleQueryShare. It exceeds 1, so that a high estimate of the costs leaves no core idle.
-	minBackfillLoad, idleQueryShare = 0.01, 2.0
+	minBackfillLoad, idleQueryShare = 0.02, 2.0
+	// liveLoadFactor is the part of the slot time of Live that counts as that of a backfill. One that queries have slowed is no longer recognized.
+	liveLoadFactor = 0.3
 	// backfillPeriod is the time constant of the moving average of the backfills' slot time.
 	backfillPeriod = 2 * time.Second
 	// burstTimePerSlot is the capacity of the bucket.
@@ -37,7 +39,7 @@ type budget struct {
 	updateTime   time.Time
 	share        float64
 	debt         time.Duration // The tokens that the bucket lacks.
-	backfillTime time.Duration // Slot time of Bulk, which decays with backfillPeriod.
+	backfillTime time.Duration // Slot time of inserts, which decays with backfillPeriod.
 	meanCost     time.Duration // Of a query.
 	wakeupDelay  time.Duration // A moving average.
 	overheadTime time.Duration // The sum of AddOverhead.

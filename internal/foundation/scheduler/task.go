@@ -39,9 +39,12 @@ func (t *Task) charge(slotTime time.Duration, now time.Time) {
 	state.usedTime += slotTime
 	state.virtualTime += slotTime / t.scheduler.getWeight(t.class)
 	t.usedTime += slotTime
-	if t.class == Bulk {
+	switch {
+	case t.class == Bulk:
 		t.scheduler.budget.backfillTime += slotTime
-	} else if t.query != nil {
+	case t.class == Live:
+		t.scheduler.budget.backfillTime += time.Duration(liveLoadFactor * float64(slotTime))
+	case t.query != nil:
 		t.query.lastActiveTime = now
 		t.scheduler.budget.charge(t.query, slotTime)
 	}

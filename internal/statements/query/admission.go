@@ -24,6 +24,8 @@ const (
 	// A node checks at announcementInterval whether its threshold has changed by announcementStep, and repeats it at renewalInterval.
 	announcementInterval, renewalInterval = 100 * time.Millisecond, 500 * time.Millisecond
 	announcementStep                      = 0.4
+	// After an announcement the interval is at least announcementTime for each call, up to renewalInterval.
+	announcementTime = 2 * time.Millisecond
 	// thresholdLifetime is how long the threshold of another node applies.
 	thresholdLifetime = 2 * renewalInterval
 	// subscriptionLifetime is how long a coordinator gets announcements after its last fragment.
@@ -170,12 +172,9 @@ func (e *Executor) waitForStart(ctx context.Context, task *scheduler.Task, onWai
 	return err
 }
 
-// startPlanning admits the statement, waits for its start and takes a slot. It precedes most of the planning, and is not called for system tables.
+// startPlanning waits for the start of the statement, and takes a slot. It precedes most of the planning, and is not called for system tables.
 func (x *execution) startPlanning(ctx context.Context) error {
 	if x.planner == nil {
-		if err := x.admit(x.admission, "plan"); err != nil {
-			return err
-		}
 		if err := x.waitForStart(ctx, x.task, func() {}); err != nil {
 			return err
 		}
@@ -229,11 +228,11 @@ func (e *Executor) runAnnouncements() {
 			announced = 0
 		}
 		// Under an even overload, all nodes would otherwise call all others.
-		other := x.getHighest()
+		other, callCount := x.getHighest(), 0
 		isHighest := announced > other || threshold > 0 && (other == 0 || threshold > other+announcementStep)
 		if isHighest && (threshold == 0 || math.Abs(threshold-announced) >= announcementStep || time.Since(announceTime) >= renewalInterval) {
 			announced, announceTime = threshold, time.Now()
-			e.announce(threshold)
+			callCount = e.announce(threshold)
 		}
 		if threshold == 0 {
 			x.mutex.Lock()
@@ -241,12 +240,13 @@ func (e *Executor) runAnnouncements() {
 			x.isAnnouncing = false
 			return
 		}
-		wait.Sleep(context.Background(), announcementInterval)
+		wait.Sleep(context.Background(), min(max(announcementInterval, time.Duration(callCount)*announcementTime), renewalInterval))
 	}
 }
 
-func (e *Executor) announce(threshold float64) {
-	for _, nodeName := range e.thresholds.listSubscribers() {
+func (e *Executor) announce(threshold float64) (callCount int) {
+	nodeNames := e.thresholds.listSubscribers()
+	for _, nodeName := range nodeNames {
 		announcementsMetric.Inc()
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), e.timing.heartbeatTimeout)
@@ -255,6 +255,7 @@ func (e *Executor) announce(threshold float64) {
 			_, _ = thresholdMethod.Call(ctx, e.config.PeerClient, nodeName, &announcement{NodeName: e.node.Name, Threshold: threshold})
 		}()
 	}
+	return len(nodeNames)
 }
 
 func (e *Executor) serveThreshold(_ context.Context, received *announcement) (*struct{}, error) {

@@ -194,7 +194,10 @@ func (x *execution) ResolveTable(ctx context.Context, name sql.TableName) (*sche
 	x.mutex.Unlock()
 	if table == nil {
 		x.planner.Release()
-		var err error
+		err := x.admit(x.admission, "plan")
+		if err != nil {
+			return nil, err
+		}
 		if table, err = x.config.Tables.Resolve(ctx, name.Database, name.Name); err != nil {
 			return nil, err
 		}
