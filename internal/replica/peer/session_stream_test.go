@@ -2,10 +2,12 @@ package peer
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,7 +49,7 @@ func handleDrain(server *Server, starts ...chan struct{}) {
 		case <-starts[*index]:
 		case <-ctx.Done():
 		}
-		sizeBytes, err := io.Copy(io.Discard, stream)
+		sizeBytes, err := io.CopyBuffer(struct{ io.Writer }{io.Discard}, stream, make([]byte, 4*maxStreamFrameBytes))
 		return errors.Join(err, stream.Send(sizeBytes))
 	})
 }
@@ -201,4 +203,109 @@ func TestFirstForwardAndItsDiscoveryShareAConnection(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, stream.Close())
 	listener.requireAcceptedCount(t, 2) // The first was retired.
+}
+
+func TestStreamsToEarlierReleaseHaveTheirOwnConnectionsUntilItIsUpgraded(t *testing.T) {
+	for _, version := range []int{minProtocolVersion, sessionProtocolVersion} {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			server, client, listener := startFreezableNode(t)
+			ready := make(chan struct{})
+			close(ready)
+			handleDrain(server, ready)
+			// countConnections returns the number of sockets of four concurrent streams.
+			countConnections := func() int {
+				transports := map[transport]bool{}
+				for range 4 {
+					stream, err := drainMethod.Open(t.Context(), client, "s1r1", new(0))
+					require.NoError(t, err)
+					defer func() { require.NoError(t, sendToDrain(stream, make([]byte, 1<<20))) }()
+					if shared, isShared := stream.connection.transport.(*sessionStream); isShared {
+						transports[shared.multiplexer.transport] = true
+					} else {
+						transports[stream.connection.transport] = true
+					}
+				}
+				return len(transports)
+			}
+			listener.helloVersion.Store(int32(version))
+			if actual := countConnections(); actual != 4 {
+				t.Errorf("%d connections before the upgrade, expected 4", actual)
+			}
+			require.NoError(t, callList(client, time.Minute, 0))
+			listener.helloVersion.Store(0)
+			client.recordFailure(t.Context(), "s1r1") // It empties the pool, as a restart does.
+			countConnections()
+			if actual := countConnections(); actual != 1 {
+				t.Errorf("%d connections after the upgrade, expected 1", actual)
+			}
+		})
+	}
+}
+
+// The other node stops in the middle of a frame, while the session's reader waits with the buffer of a Read.
+func TestCloseInterruptsReadWithinFrameAndKeepsTheSession(t *testing.T) {
+	clientEnd, serverEnd := newPipeTransports()
+	s := newSession(newConnection(clientEnd))
+	go s.receiveReplies(func() {})
+	defer clientEnd.Close()
+	var streamCount atomic.Int32
+	closed, other := s.registerStream(&streamCount).transport.(*sessionStream), s.registerStream(&streamCount).transport.(*sessionStream)
+	writeFrameStart := func(stream *sessionStream, sizeBytes int) {
+		require.NoError(t, serverEnd.writePair(binary.LittleEndian.AppendUint64(appendFrameHeader(nil, frameBytes, callIDBytes+sizeBytes), stream.id), nil))
+	}
+	checkState := func(check func() bool) func() bool {
+		return func() bool {
+			closed.mutex.Lock()
+			defer closed.mutex.Unlock()
+			return check()
+		}
+	}
+	var reader errgroup.Group
+	reader.Go(func() error {
+		_, err := closed.Read(make([]byte, 2*readBufferBytes))
+		return err
+	})
+	waitUntil(t, "the wait of Read", checkState(func() bool { return closed.target != nil }))
+	writeFrameStart(closed, 2*readBufferBytes)
+	waitUntil(t, "the read into its buffer", checkState(func() bool { return closed.isFillingTarget }))
+	require.NoError(t, closed.Close())
+	if err := reader.Wait(); !errors.Is(err, errStreamClosed) {
+		t.Fatalf("error %v, expected errStreamClosed", err)
+	}
+	require.NoError(t, serverEnd.writePair(make([]byte, 2*readBufferBytes), nil))
+	writeFrameStart(other, len("next"))
+	require.NoError(t, serverEnd.writePair([]byte("next"), nil))
+	buffer := make([]byte, len("next"))
+	if _, err := io.ReadFull(other, buffer); err != nil || string(buffer) != "next" {
+		t.Fatalf("the other stream has read %q with error %v, expected its own frame", buffer, err)
+	}
+}
+
+func TestEndedStreamsLeaveNoState(t *testing.T) {
+	server, client, _ := startFreezableNode(t)
+	handleDrain(server, nil)
+	for index := range 30 {
+		stream, err := drainMethod.OpenBuffered(t.Context(), client, "s1r1", new(0))
+		require.NoError(t, err)
+		if index%3 > 0 {
+			_, err = stream.Write(make([]byte, index%3*writeBufferBytes/2))
+		}
+		require.NoError(t, errors.Join(err, stream.Close()))
+	}
+	node := client.getNodes()["s1r1"]
+	slot := &node.slots[InsertClass]
+	if count := slot.streamCount.Load(); count != 0 || slot.session.multiplexer.findStream(1) != nil {
+		t.Errorf("the caller has %d streams, expected none", count)
+	}
+	_, err := listMethod.callInClass(t.Context(), client, InsertClass, "s1r1", nil) // The server has then read every cancellation.
+	require.NoError(t, err)
+	if unreadBytes := server.inputBudget.unreadBytes.Load(); unreadBytes != 0 {
+		t.Errorf("the server counts %d unread bytes, expected none", unreadBytes)
+	}
+	node.retireIdleSessions(0)
+	waitUntil(t, "the end of the server's sessions and their handlers", func() bool {
+		isEmpty := true
+		server.connections.Range(func(_, _ any) bool { isEmpty = false; return false })
+		return isEmpty
+	})
 }

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -22,6 +23,7 @@ var blockMethod = NewMethod[struct{}, struct{}]("block")
 type freezableListener struct {
 	acceptedCount atomic.Int32
 	frozenCount   atomic.Int32 // The first frozenCount connections are frozen until resume is called.
+	helloVersion  atomic.Int32 // If not 0, it replaces the version in each hello, so the server acts as an earlier release.
 	resumed       context.Context
 	resume        context.CancelFunc
 }
@@ -34,6 +36,12 @@ type freezableTransport struct {
 
 func (t freezableTransport) Read(buffer []byte) (int, error) {
 	count, err := t.sessionTransport.Read(buffer)
+	if index, version := bytes.Index(buffer[:count], []byte("gVersion")), t.listener.helloVersion.Load(); index >= 0 && version != 0 {
+		buffer[index+len("gVersion")] = byte(version)
+		if version < sessionProtocolVersion {
+			copy(buffer, bytes.Replace(buffer[:count], []byte("IsSession"), []byte("IsIgnored"), 1))
+		}
+	}
 	if t.number <= t.listener.frozenCount.Load() {
 		<-t.listener.resumed.Done()
 	}

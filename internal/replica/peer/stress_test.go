@@ -59,7 +59,11 @@ func readInPieces(t *testing.T, stream *peer.Stream, expected []byte) error {
 
 // Streams that end at random points, on either side, must not disturb those that share their connection.
 func TestInterruptedStreamsLeaveOthersIntact(t *testing.T) {
-	const maxBytes, workerCount, callCount = 10 << 20, 6, 40
+	const maxBytes, workerCount = 16 << 20, 6
+	callCount := 40
+	if testing.Short() {
+		callCount = 8
+	}
 	data := make([]byte, maxBytes+1<<10)
 	rand.Read(data)
 	chooseDelay := func() time.Duration { return time.Duration(chooseSize(int(30 * time.Millisecond))) }
