@@ -64,6 +64,7 @@ type Engine struct {
 	config           Config
 	node             topology.Node
 	executor         *query.Executor
+	viewMemory       *operator.Memory
 	systemTables     map[string]*query.VirtualTable
 	processes        processList
 	kafka            *kafka.Service
@@ -92,6 +93,7 @@ func New(config Config) *Engine {
 		FindFasterReplica: config.Host.FindFasterReplica, ListSyncedReplicas: config.Host.ListSyncedReplicas,
 		Disk: config.QueryDisk, Projections: config.Projections, RunFragment: e.runFragment, FormatVersion: config.Host.GetFormatVersion,
 	})
+	e.viewMemory = e.GetQueryMemory().NewGuaranteedShare()
 	e.kafka = kafka.New(kafka.Config{Services: e.getViewServices(), Topology: config.Topology, Node: e.node,
 		PeerClient: config.PeerClient, PeerServer: config.PeerServer, IsLeader: config.Host.IsLeader, FormatVersion: config.Host.GetFormatVersion, Logger: config.Logger})
 	e.backups = backup.New(backup.Config{Topology: config.Topology, NodeName: config.NodeName, PeerClient: config.PeerClient, PeerServer: config.PeerServer,

@@ -14,7 +14,7 @@ import (
 )
 
 func (e *Engine) getViewServices() view.Services {
-	return view.Services{Catalog: e.config.Catalog, Ingest: e.config.Ingest, Memory: e.GetQueryMemory()}
+	return view.Services{Catalog: e.config.Catalog, Ingest: e.config.Ingest, Memory: e.viewMemory}
 }
 
 // findInput returns nil if name is a table of another kind.

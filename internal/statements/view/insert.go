@@ -23,7 +23,7 @@ import (
 type Services struct {
 	Catalog *catalog.Catalog
 	Ingest  *ingest.Service
-	Memory  *operator.Memory // Of the node's queries.
+	Memory  *operator.Memory // The views' share of the memory of the node's queries.
 }
 
 // Input is an input table and its views in one state of the catalog.

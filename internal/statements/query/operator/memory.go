@@ -26,6 +26,7 @@ type Memory struct {
 	disk                 *Disk // Nil if nothing can spill.
 	name                 string
 	limitBytes           int64
+	guaranteedBytes      int64 // See NewGuaranteedShare.
 	usedBytes, peakBytes atomic.Int64
 	hasEnded             atomic.Bool // Release has been called.
 	account              *account    // Set by OpenAccount.
@@ -42,6 +43,14 @@ func NewMemory(parent *Memory, name string, limitBytes int64) *Memory {
 		m.disk = parent.disk
 	}
 	return m
+}
+
+// NewGuaranteedShare returns a child of m, which has no parent, for work that queries must not stop. Its children together can have one in
+// reservedShare bytes of the limit of m, even if that is reached.
+func (m *Memory) NewGuaranteedShare() *Memory {
+	share := NewMemory(m, "", 0)
+	share.guaranteedBytes = m.limitBytes / reservedShare
+	return share
 }
 
 // SetDisk lets the users of m, and of its later descendants, spill to disk.
@@ -146,7 +155,11 @@ func (m *Memory) checkLimits(extraBytes int64) error {
 	var requester *account
 	for queryBytes := int64(0); m != nil; m = m.parent {
 		usedBytes := m.usedBytes.Load() + extraBytes
-		if m.parent != nil {
+		if m.guaranteedBytes > 0 {
+			if usedBytes <= m.guaranteedBytes {
+				return nil
+			}
+		} else if m.parent != nil {
 			queryBytes, requester = usedBytes, m.account
 		} else if requester != nil && queryBytes <= m.limitBytes && usedBytes > m.limitBytes-m.limitBytes/reservedShare {
 			if err := m.makeRoom(requester, extraBytes); err != nil {

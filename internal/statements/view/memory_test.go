@@ -13,13 +13,14 @@ import (
 )
 
 // HANG-472. Each account stands for an export whose result has begun, so it cannot be preempted.
-func TestExpectedFailureExportsLeaveNoMemoryForView(t *testing.T) {
+func TestExportsLeaveMemoryForView(t *testing.T) {
 	const exportCount, exportBytes, rowCount = 256, 1 << 20, 8
 	c := newTestCatalog(t, "CREATE TABLE input (a String) ENGINE = Null", "CREATE TABLE target (a String) ORDER BY a",
 		"CREATE MATERIALIZED VIEW v TO target AS SELECT repeat(a, 1000) AS a FROM input")
 	nodeMemory := operator.NewMemory(nil, "the queries of the node", exportCount*exportBytes)
+	viewMemory := nodeMemory.NewGuaranteedShare()
 	applyView := func() error {
-		transform, err := NewTransform(t.Context(), c.getTable("v").Definition, c.getTable("input").Definition, nodeMemory)
+		transform, err := NewTransform(t.Context(), c.getTable("v").Definition, c.getTable("input").Definition, viewMemory)
 		if err != nil {
 			return err
 		}
@@ -33,7 +34,9 @@ func TestExpectedFailureExportsLeaveNoMemoryForView(t *testing.T) {
 		defer export.Release()
 		require.NoError(t, export.NewReservation().Reserve(exportBytes))
 	}
-	if err := applyView(); !errcode.Is(err, errcode.MemoryLimitExceeded) {
-		t.Errorf("error %v, expected MemoryLimitExceeded", err)
+	require.NoError(t, applyView())
+	require.NoError(t, operator.NewMemory(viewMemory, "", 0).NewReservation().Reserve(exportCount*exportBytes/8))
+	if err := applyView(); !errcode.Is(err, errcode.MemoryLimitExceeded) || !errcode.IsRetryable(err) {
+		t.Errorf("error %v beyond the share of views, expected a retryable MemoryLimitExceeded", err)
 	}
 }
