@@ -47,14 +47,14 @@ With all of the above, 1,000 queries a second had a p99 of 12 ms on one steady s
 | Cause | Change |
 | --- | --- |
 | The build of the rollup kept the class of merges for its whole round, so the uncovered rows grew from 0.4 to 3.8 million. | It changes to the class of live inserts as soon as reads demand it. It has one thread. |
-| A slow attempt was repeated on the other replicas. | Not while the coordinator's node is overloaded. |
+| A slow attempt was repeated on the other replicas. | Not while the cluster is overloaded. |
 | Each of the last attempts visited all 30,000 files under the group's mutex, to learn the end of the journal. | It reads that position directly. |
 | A late query's range ends before rows that the rollup covers, so it reads a second divided minute. | The queue is bounded. |
 
-A bound on the count alone would refuse a burst that ends in a second, so a node refuses only while the queue is also old. On three busy cores, with the generator, 400 queries a second
-collapsed a drain of 12 million rows. It now takes 11 s, with a p99 of 665 ms. At 1,200 a second it takes 27 s, and 3 of 4 queries are unanswered. These are single runs, and the changes were not measured apart.
+The first bound refused statements and fragments on each node while 64 scans waited and the oldest had for 50 or 250 ms. On three busy cores it let a drain of 12 million rows end in 11 s beside 400 queries a second.
+It failed on 40 shards, and [one admission for the cluster](query-overload.md) has replaced it.
 
-The target is not shown. One shard of eight-core nodes with 2,400 parts then finished its drain at 1.8 million rows/s, but left 42% of 1,000 queries a second unanswered. That machine's cores
+With that bound, one shard of eight-core nodes with 2,400 parts then finished its drain at 1.8 million rows/s, but left 42% of 1,000 queries a second unanswered. That machine's cores
 waited 526 s for their host during 847 s of work, and with one shard each node also plans 333 statements a second, against 8 with 40 shards.
 
 ## EXCEPT

@@ -18,7 +18,7 @@ import (
 
 // HANG-200, HANG-207 and HANG-300. The clients are more than the queues tolerate, whatever the speed of the machine.
 func TestQueryFloodIsRefusedBeforeFanOutAndSparesInsertsAndDDL(t *testing.T) {
-	const clientCount, insertCount, maxPairConnections = 400, 10, 3
+	const clientCount, insertCount, maxPairConnections = 400, 10, 5
 	cluster := clustertest.Start(t, localcluster.Options{Shards: 2, Coordinators: 1, NodeCores: 1})
 	coordinator, replica := cluster.ListReplicas(1)[0], cluster.ListReplicas(2)[0]
 	coordinator.Query(t, "CREATE TABLE ids (id UInt64) ENGINE = MergeTree ORDER BY id")

@@ -1,0 +1,65 @@
+# One admission for the queries of a cluster
+
+**Problem.** On 40 shards of two-core nodes, 100 queries a second cut a drain from 35 to 10 million rows/s, and nearly none was answered ([HANG-200](bugs/HANG-200.md)). Each node refused on its own, after the
+fan-out, and only when scans waited for slots. Planning, small scans, messages and the encoding of results were not counted at all ([HANG-300](bugs/HANG-300.md), [HANG-207](bugs/HANG-207.md)).
+
+**Choice.** [The manual](../docs/scheduling.md#the-start-of-a-query) has the rules. They replace the refusal of statements and of fragments by waiting scans, the two admission stages of a scan with their timeouts, and the exemption of small scans.
+
+1. Each node has one queue, in which a query waits before it costs anything.
+2. Queries leave it within a token bucket of CPU time, which refills at a fifth of the cores beside a backfill.
+3. The length of the queue gives a threshold of priority. The share of admitted queries is exp(-threshold).
+4. Coordinators apply the highest threshold before the fan-out.
+
+The random priority and the threshold that the caller learns are those of WeChat's DAGOR. Its controller, which changes the threshold by a few percent in each window, is not used.
+
+## Options that were rejected by reasoning
+
+| Option | Why not |
+| --- | --- |
+| Only lower weights for queries | A drain that waits for the network loses to queries without ever waiting for a slot, and most of a small query's cost is outside the slots. |
+| A token bucket that refuses, without a queue | It would refuse a single client that waits for each result, whenever a backfill runs. A queue slows that client instead. |
+| A threshold that integrates the overload | It needs many windows to reach a tenfold overload, and as many to leave it. The queue is already the integral of arrivals less starts. With an exponential share, the loop's time constant is 0.4 s at any overload, and no state outlasts the queue. |
+| Thresholds only in the replies | Of 120 coordinators that together admit 25 queries a second, each gets a reply every 5 s. So the node with the highest threshold also calls its coordinators. |
+| A limit on the queries of each coordinator | Even one for each of 120 coordinators is 40 fragments on every node. |
+| The CPU time of a thread in place of slot time | Go has none for a goroutine. Slot time also includes what a busy host steals, so a slow node admits less. |
+
+## What went wrong on the way
+
+These are single runs on a machine with a load average of about 80 on 32 cores.
+
+| First version | What happened | Change |
+| --- | --- | --- |
+| A statement waited in its coordinator's queue by age, like a fragment. | 8 shards on 3 cores, 800 queries a second: 2,000 timeouts in 14 s. By reading, the backlog was spread over the coordinators' queues, and each tolerated its own burst. | Statements precede fragments. |
+| They did so without bound. | On one shard some answers took 15 s. By reading, redirected fragments never reached the front. | The lead is 3 s. |
+| A queued query was never refused. | The same 8 shards from idle to 1,600 a second: 400 to 550 queries in each queue, and 917 timeouts. | A flood evicts the lowest priorities: no timeout, and 575 answers in place of 81. That run also had warm connections. |
+| Eviction only above the size of a burst | When a drain began, the capacity fell from 600 to 38 a second, and the queue that had been right took 12 s. | Once more than a burst has been offered, the limit is a time. The median became 2.3 s. |
+| Only the class `bulk` lowered the share. | A slow drain of 4 shards had almost no slot time in `bulk`, and up to a quarter in `live`. | Three tenths of `live` count. The gain was not measured. |
+| Redirects followed the speed of merges alone. | One replica of three had an empty queue, but refused queries for the others' thresholds. | Replicas with a queue compare their delays. The gain was not measured. |
+
+24 nodes on 3 cores each believe that they have two, and their slots are nearly idle while the kernel's run queue grows. The lateness of a timer shows that, and is charged to each query that has company.
+A single client pays nothing, because otherwise a busy machine would limit it to 20 queries a second.
+
+## Measurements
+
+`TestFloodIsAnsweredAtCapacityAndEnds` runs the schedulers of up to 40 nodes on a simulated clock. One node is half as fast, and coordinators learn its threshold 50 to 150 ms late.
+
+| Capacity, queries a second | Flood | Answered, of the capacity | Latency of the admitted, s |
+| --- | --- | --- | --- |
+| 100, beside a backfill | 10x | 1.00 | 1.1 to 1.3 |
+| 100, beside a backfill | 50x | 1.00 | 1.8 to 2.0 |
+| 8, beside a backfill, 40 shards | 10x | 1.00 | 1.6 to 2.7 |
+| 500 | 10x | 1.00 | 1.2 to 1.3 |
+| 2, of 1 s each | 10x | 1.01 | 13 to 22 |
+
+| Real processes, one run each | Without the flood | With it |
+| --- | --- | --- |
+| One shard of one-core nodes with the rollup, 1,500 queries a second: time to current, s | 29.3 | 30.8 |
+| 4 shards on 6 cores with the rollup, 600 a second | 22.9 | 26.3 |
+
+## Limits
+
+- The priority is random. A flood from one user refuses the queries of all, and a dashboard loses some of its panels.
+- An admitted query waits for 1 to 3 s under overload. Queries of a second each wait far longer, and hold up short ones.
+- The costs of messages are constants, not measurements.
+- The first second of a flood is admitted as a burst. On 24 nodes that share 3 cores, a step to 16 times the capacity delayed some inserts by 5.8 s.
+- `numbers()` and system tables are outside the queue and the budget.
