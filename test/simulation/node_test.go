@@ -61,6 +61,8 @@ type process struct {
 	isConfirming      bool
 	lastCommand       *replication.RestoreCommand
 	registryRequestID uint64 // Of the last request.
+	// outstandingAppendCount counts the attempts without an answer.
+	outstandingAppendCount int
 	voter
 	processFacts
 }
@@ -188,8 +190,8 @@ func (n *node) perform(p *process, actions replication.Actions) {
 			})
 		}
 	}
-	if actions.Registry != nil {
-		n.sendToRegistry(p, *actions.Registry)
+	for _, request := range actions.Registry {
+		n.sendToRegistry(p, request)
 	}
 	for _, envelope := range actions.Messages {
 		n.sendMessage(envelope)
