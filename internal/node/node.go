@@ -301,8 +301,8 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	n.admin = admin.New(admin.Config{Topology: nodes, NodeName: n.Name, RestoreMode: cluster.Restore, Authenticator: n.authenticator,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Logger: n.Logger,
 		ListKafkaStatuses: statements.GetKafka().ListStatuses,
-		CheckCoordinators: func(ctx context.Context) []coordinator.MemberStatus {
-			return monitor.ListMembers(ctx, cluster, etcd)
+		CheckCoordinators: func(ctx context.Context, interval coordinator.HashInterval) []coordinator.MemberStatus {
+			return monitor.ListMembers(ctx, cluster, etcd, interval)
 		}})
 	relays := relay.New(relay.Config{Topology: nodes, PeerClient: n.peerClient, PeerServer: n.peerServer, Engine: statements, Ingest: inserts,
 		FindFasterReplica: n.host.FindFasterReplica})

@@ -207,7 +207,7 @@ func TestCoordinatorWithOtherValueIsDivergent(t *testing.T) {
 	require.NoError(t, err)
 	defer registry.Close()
 	clustertest.WaitUntil(t, "only c3 is divergent", func() error {
-		if members := new(coordinator.Monitor).ListMembers(ctx, cluster.Config, registry); members[0].IsDivergent || members[1].IsDivergent || !members[2].IsDivergent {
+		if members := new(coordinator.Monitor).ListMembers(ctx, cluster.Config, registry, coordinator.CommandHashes); members[0].IsDivergent || members[1].IsDivergent || !members[2].IsDivergent {
 			return fmt.Errorf("members %+v", members)
 		}
 		return nil

@@ -45,21 +45,32 @@ func readRevision(ctx context.Context, client *clientv3.Client, endpoint, key st
 	return response.GetHeader().GetRevision()
 }
 
-// hashIntervalFactor is the interval between comparisons, in multiples of their duration. A hash reads the whole
-// database, and delays the member's writes.
-const hashIntervalFactor = 50
+// HashInterval is the least time between two comparisons of the members' keys by one Monitor, in multiples of their duration.
+// A hash reads the whole database and stops the member's writes, so every insert of the cluster waits for it.
+type HashInterval int
+
+// The intervals.
+const (
+	NoHashes         HashInterval = 0
+	CommandHashes    HashInterval = 50
+	BackgroundHashes HashInterval = 3000 // The three nodes that use it stop the writes for 0.1% of the time.
+)
+
+// maxHashInterval bounds the age of a result after one slow comparison.
+const maxHashInterval = 10 * time.Minute
 
 // hashComparison finds members whose keys differ at one revision. It is safe for concurrent use.
 type hashComparison struct {
-	mutex    sync.Mutex
-	nextTime time.Time
-	hashes   []*clientv3.HashKVResponse // By member, and nil where the request has failed.
+	mutex     sync.Mutex
+	startTime time.Time // Of the last comparison.
+	duration  time.Duration
+	hashes    []*clientv3.HashKVResponse // By member, and nil where the request has failed.
 }
 
-func (c *hashComparison) markMembers(ctx context.Context, client *clientv3.Client, members []MemberStatus, revision int64) {
+func (c *hashComparison) markMembers(ctx context.Context, client *clientv3.Client, members []MemberStatus, revision int64, interval HashInterval) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if startTime := time.Now(); revision > 0 && startTime.After(c.nextTime) {
+	if startTime := time.Now(); revision > 0 && startTime.Sub(c.startTime) > min(time.Duration(interval)*c.duration, maxHashInterval) {
 		c.hashes = make([]*clientv3.HashKVResponse, len(members))
 		wait.RunAll(len(members), len(members), func(index int) (err error) {
 			if members[index].HasQuorum {
@@ -67,7 +78,7 @@ func (c *hashComparison) markMembers(ctx context.Context, client *clientv3.Clien
 			}
 			return err
 		})
-		c.nextTime = startTime.Add(hashIntervalFactor * time.Since(startTime))
+		c.startTime, c.duration = startTime, time.Since(startTime)
 	}
 	for index, own := range c.hashes {
 		equalCount, differentCount := 0, 0

@@ -38,7 +38,7 @@ func TestStalledMemberIsReportedUntilItResumes(t *testing.T) {
 	waitForStallState := func(isStalled bool) {
 		t.Helper()
 		for {
-			status := new(Monitor).ListMembers(ctx, cluster, client)[0]
+			status := new(Monitor).ListMembers(ctx, cluster, client, NoHashes)[0]
 			if status.IsStalled == isStalled && status.HasQuorum != isStalled && (status.Error != "") == isStalled {
 				return
 			}

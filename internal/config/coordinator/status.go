@@ -35,7 +35,7 @@ type MemberStatus struct {
 type Monitor struct{ comparison hashComparison }
 
 // ListMembers asks each endpoint of client, which Connect made from cluster, for its status.
-func (m *Monitor) ListMembers(ctx context.Context, cluster *config.Config, client *clientv3.Client) []MemberStatus {
+func (m *Monitor) ListMembers(ctx context.Context, cluster *config.Config, client *clientv3.Client, interval HashInterval) []MemberStatus {
 	statusContext, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	endpoints := client.Endpoints()
@@ -68,8 +68,8 @@ func (m *Monitor) ListMembers(ctx context.Context, cluster *config.Config, clien
 		// The key need not exist. It is under the cluster's prefix, which an etcd user of the cluster may read.
 		return readRevision(ctx, client, endpoints[index], "/lodestone/"+cluster.BuildTopology().GetRegistryName()+"/")
 	})
-	if len(cluster.Coordinators) > 1 { // An existing etcd also has the keys of other applications.
-		m.comparison.markMembers(ctx, client, members, revision)
+	if len(cluster.Coordinators) > 1 && interval != NoHashes { // An existing etcd also has the keys of other applications.
+		m.comparison.markMembers(ctx, client, members, revision, interval)
 	}
 	return members
 }

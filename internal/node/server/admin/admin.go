@@ -58,7 +58,7 @@ type Config struct {
 	Host          *replica.Host
 	Shards        *shard.Client
 	// CheckCoordinators reports on the coordination service, within a few seconds.
-	CheckCoordinators func(context.Context) []coordinator.MemberStatus
+	CheckCoordinators func(context.Context, coordinator.HashInterval) []coordinator.MemberStatus
 	ListKafkaStatuses func() []kafka.Status
 	Logger            *slog.Logger
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lodestone.example/lodestone.git/internal/config/coordinator"
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/fanout"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
@@ -187,7 +188,7 @@ func (h *Handler) observeCluster(ctx context.Context) observation {
 	observed := observation{topology: h.config.Topology.Clone(), restoreMode: h.config.RestoreMode}
 	var group errgroup.Group
 	group.Go(func() error {
-		observed.coordinators = h.config.CheckCoordinators(ctx)
+		observed.coordinators = h.config.CheckCoordinators(ctx, coordinator.CommandHashes)
 		return nil
 	})
 	observed.tables, observed.reports = observeTables(h.listTables,

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"lodestone.example/lodestone.git/internal/config/coordinator"
 )
 
 // coordinatorCheckIntervalPerShard limits the scrapes of a cluster of any size to three checks of etcd a second.
@@ -20,7 +22,8 @@ type coordinatorGauges struct {
 var coordinatorState coordinatorGauges
 
 // startCheck updates the gauges in the background, unless a check is pending or recent. Each shard has its own offset in the
-// interval, because all nodes can be scraped at once, and a check dials every member four times and hashes its database.
+// interval, because all nodes can be scraped at once, and a check dials every member three times. Only the nodes of shard 1
+// compare hashes, whose cost must not grow with the number of nodes.
 func (g *coordinatorGauges) startCheck(config *Config) {
 	if g.isCheckRecent.Swap(true) {
 		return
@@ -28,9 +31,13 @@ func (g *coordinatorGauges) startCheck(config *Config) {
 	node, _ := config.Topology.FindNode(config.NodeName)
 	interval := time.Duration(config.Topology.GetShardCount()) * coordinatorCheckIntervalPerShard
 	offset := time.Duration(node.Shard-1) * coordinatorCheckIntervalPerShard
+	hashInterval := coordinator.NoHashes
+	if node.Shard == 1 {
+		hashInterval = coordinator.BackgroundHashes
+	}
 	time.AfterFunc(offset, func() {
 		failingCount, hasQuorum := int64(0), false
-		for _, member := range config.CheckCoordinators(context.Background()) {
+		for _, member := range config.CheckCoordinators(context.Background(), hashInterval) {
 			hasQuorum = hasQuorum || member.HasQuorum
 			if member.Error != "" || member.IsDivergent {
 				failingCount++

@@ -21,9 +21,11 @@ func TestSimultaneousScrapesStartThreeCoordinatorChecksPerSecond(t *testing.T) {
 				cluster.InitialShards[index][replica] = topology.Node{Name: fmt.Sprintf("s%dr%d", index+1, replica+1), Shard: index + 1, Replica: replica}
 			}
 		}
-		var checkCount atomic.Int64
-		countCheck := func(context.Context) []coordinator.MemberStatus {
-			checkCount.Add(1)
+		var checkCount, hashCount atomic.Int64
+		countCheck := func(_ context.Context, interval coordinator.HashInterval) []coordinator.MemberStatus {
+			if checkCount.Add(1); interval != coordinator.NoHashes {
+				hashCount.Add(1)
+			}
 			return nil
 		}
 		nodes := cluster.ListNodes()
@@ -41,6 +43,9 @@ func TestSimultaneousScrapesStartThreeCoordinatorChecksPerSecond(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 			synctest.Wait()
+		}
+		if count := hashCount.Load(); count != 2*topology.ReplicaCount {
+			t.Errorf("%d checks of two rounds can hash the databases, expected only those of one shard", count)
 		}
 	})
 }
