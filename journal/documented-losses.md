@@ -15,7 +15,7 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [LOSS-15](bugs/LOSS-15.md), [LOSS-36](bugs/LOSS-36.md) | After a reset, clickhouse-connect sends only the rest of a file, which is stored. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** on a used connection, or if the rest starts with the column names. The other cases are refused. | `TestResetUploadOfClickHouseConnectSavesAllRows`, `TestRowOfPossibleRemainderIsNoHeader` for the refusals |
 | [LOSS-68](bugs/LOSS-68.md) | clickhouse-go loses flushed rows under `WithCloseOnFlush()`, or at a second `Send`. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** for that option. Only the node that saw the first `Send` refuses the second; a refusal by the shard is not yet attempted. | `TestRepeatedSendWithoutFlushedRowsIsRefused` for that refusal |
 | [LOSS-203](bugs/LOSS-203.md) | A `DELETE` in a test cluster applies to later restores of the original's backups. | **Fixed** | `TestDeleteRecordsOfThreeClusters/histories` |
-| [LOSS-204](bugs/LOSS-204.md) | The first batch of a stream fails and a later one is saved. No gap shows, so the producer skips it. | **Not yet attempted.** Four options were examined. The only safe default breaks existing producers. | `TestExpectedFailureFailedFirstBatchLeavesNoGap` |
+| [LOSS-204](bugs/LOSS-204.md) | The first batch of a stream fails and a later one is saved. No gap shows, so the producer skips it. | **Fixed** by a refusal, from finalization on. A producer that begins above 0 has to declare that. | `TestLaterBatchWaitsForFirst` |
 | [LOSS-205](bugs/LOSS-205.md) | An incremental backup succeeds on a damaged base, and cannot be restored. | **Fixed** | `TestStatementsOnThreeShards/incremental` |
 | [LOSS-206](bugs/LOSS-206.md) | A truncation of Kafka's log goes unnoticed after `SKIP STREAM` or a forced restore. | **Fixed** | `TestTruncationAfterSkipPauses` |
 | [LOSS-207](bugs/LOSS-207.md) | Two journals are lost while a checkpoint is partial. The shard needs a flag that can fork it. | **Fixed** | The scenario `restore-without-replica-and-lost-holders` |
@@ -32,7 +32,7 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [WRONG-203](bugs/WRONG-203.md) | A retry that overtakes its queued copy after `ADD COLUMN` stores other values. | **Fixed** | `TestRetryDoesNotOvertakeQueuedCopy` |
 | [WRONG-204](bugs/WRONG-204.md) | `RESTORE` revives deleted rows if the newest records of deletes are lost and the table is gone. | **Fixed** for lost records. To a cluster that never had the table, an older copy of the whole destination is indistinguishable from a current one. | `TestDeleteRecordsOfThreeClusters/ends` |
 | [WRONG-205](bugs/WRONG-205.md) | A `DELETE` silently keeps a row for which its condition fails. | **Fixed:** the statement is refused, or the row is reported. | `TestUncheckedRowsAreKeptAndReported` |
-| [WRONG-206](bugs/WRONG-206.md) | After `--assume-lost`, and beside held inserts, results lack saved rows without a mark. | **Partly.** A read with `select_sequential_consistency = 1` is neither marked nor refused. | `TestAssumedLostReplicaReturnsItsRowsOnce`, `TestExpectedFailureSequentialReadIsNotMarkedBesideHeldInsert` |
+| [WRONG-206](bugs/WRONG-206.md) | After `--assume-lost`, and beside held inserts, results lack saved rows without a mark. | **Fixed** by a mark or a refusal, except for the pending files of a replica that is down across an election. | `TestAssumedLostReplicaReturnsItsRowsOnce`, `TestHeldInsertRefusesStatementsThatNeedEverySavedRow` |
 | [WRONG-207](bugs/WRONG-207.md) | An old disk replays an insert that the operator has discarded. | **Partly.** Salvage does not wait for the record of a replica that is assumed lost. | `TestOldDiskWaitsForOnlyRecordOfDiscard`, `TestDiscardOutlivesDisksThatHaveRunIt` |
 | WRONG-208 | `2027030410`, meant as `YYYYMMDDhh`, is stored as a time in 2034. | **[Indistinguishable](ambiguous-input.md)** from a Unix time, by its value | None |
 | [WRONG-42](bugs/WRONG-42.md), [WRONG-51](bugs/WRONG-51.md) | clickhouse-connect returns a cut result as whole or as empty. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** for the server: only the driver sees the cut. | `TestOnlyLastChunkEndsBetweenBlocks` for a cut without a proxy |

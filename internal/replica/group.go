@@ -132,6 +132,7 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 	recoveryConfig := createRecoveryConfig(g)
 	g.salvager, g.backups = recovery.NewSalvager(recoveryConfig), recovery.NewBackups(recoveryConfig)
 	g.deliverer = recovery.NewDeliverer(recoveryConfig)
+	g.salvager.LoadHeldFiles()
 	journaled := g.machine.GetJournaledPosition()
 	g.processEvents(nil)
 	g.waitForDisk()

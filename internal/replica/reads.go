@@ -127,6 +127,9 @@ func (g *group) waitForConfirmedSnapshot(ctx context.Context, options part.ReadO
 	if err != nil {
 		return nil, errcode.New(errcode.AllReplicasAreStale, "replica %s cannot confirm that it is current: %w", h.node.Name, err)
 	}
+	if options.RequiresSalvagedRows && reply.Salvage != replication.NoSalvage || options.RequiresRebuiltRows && reply.LacksRebuiltRows {
+		return nil, g.newSalvageError(reply.Salvage)
+	}
 	catchUpContext, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	waitError := g.waitForState(catchUpContext, func() bool {

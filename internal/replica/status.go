@@ -80,9 +80,11 @@ func (h *Host) GetStatus(ctx context.Context, request shard.StatusRequest) []sha
 			continue
 		}
 		var status shard.GroupStatus
-		g.readState(func() { status = g.getStatus(request) })
+		hasLoss := false
+		g.readState(func() { status, hasLoss = g.getStatus(request), g.machine.Manifest().HasLoss() })
 		if !isDiskStalled {
 			status.UnresolvedSalvageCount, isDiskStalled = g.countUnresolvedFiles()
+			status.LacksHeldInserts = hasLoss && status.UnresolvedSalvageCount > 0
 		}
 		if isDiskStalled {
 			status.StorageError = fmt.Sprintf("the listing of a directory has taken over %v", listingTimeout)

@@ -10,7 +10,7 @@
 
 **It exposes [WRONG-206](WRONG-206.md).** `go run ./test/history/cmd/history -disasters "journals and registry" -duration 70s -seed 7002` ran `--from-parts` twice on a grown table, and reported 581 violations of two rules:
 reads lacked acknowledged inserts, or ones that an earlier read had. The one that was traced had `select_sequential_consistency = 1`, and ran during that salvage. The operator had to replay the held inserts for a minute.
-The fix stays, because the absence ends and `status` reports it, whereas the doubled token was silent and permanent. Refusing those reads while salvage has rows is the fix that remains to be tried.
+The fix stays, because the absence ends and `status` reports it, whereas the doubled token was silent and permanent. Reads are now refused while salvage has those rows.
 
 **Tests.** `TestSecondForcedRestoreListsMovedTokens`; the scenario `second-fork-of-former-home`, and the mutation `growth-kept-parts`. The oracle's `hasRevisedAnswer` no longer excuses an operator
 who has kept parts. It still excuses a stale read of an abandoned or undecided history.

@@ -1,17 +1,39 @@
 # WRONG-206: results that lacked rows after a forced restore were not marked
 
-**Partly fixed. Found by** a model that wrote none of the code, by reading the manual, which described it as a limit.
+**Found by** a model that wrote none of the code, by reading the manual, which described it as a limit. The history check then showed it after the fix of [WRONG-202](WRONG-202.md).
 
-**Cause.** The mark said only whether a leader had confirmed the position.
+**Cause.** The mark said only whether a leader had confirmed the position. A first fix marked results, but left reads with `select_sequential_consistency = 1` alone, because a refusal
+would stop `INSERT ... SELECT` until a dead machine is replaced. It had one flag for two states: rows that an operator has given up, and rows that a present disk has.
 
-**Fix.** In a shard that has given up rows, the leader's confirmation says whether a replica has not rejoined since `--assume-lost`, has salvage pending, or holds a file.
-The result is then marked. Unlike an unconfirmed read, it still waits for queued inserts.
+**Fix.** In a shard that has given up rows, the leader's confirmation tells them apart (`protocol/replication/completeness.go`).
 
-**Left.** A read with `select_sequential_consistency = 1` is neither marked nor refused. `INSERT ... SELECT`, the check of a `DELETE` and the archives of views read that way, so a refusal
-would stop them until a dead machine is replaced. A mark would contradict the promise of that setting. A shard that has never been forced marks nothing for an insert that it holds:
-that was not acknowledged, or equals one that it has.
+| State | Default read | Sequential read, `INSERT ... SELECT`, subquery of `DELETE`, `REPLACE PARTITION` | `SYSTEM SYNC REPLICA` |
+| --- | --- | --- | --- |
+| A replica that was assumed lost is still absent | Marked | Answers: the flag has given up those rows | Returns |
+| A replica has pending files, or answers and has not applied the loss | Marked | Waits, then is refused | Waits |
+| A replica holds a file | Marked | Waits, then is refused | Code 341 |
+| In a grown table, `--from-parts` has voided parts, and earlier files are pending or held | Refused | Refused | As above |
 
-**Cost.** One flag in a report and in a reply. A streamed union whose later branch is the first to need the mark gets code 369, as it does without a registry.
+A replica now reads its held files before its first report, and the pending files of one that stops answering still count. `is_in_sync` and `status` no longer call a replica with held inserts in sync, which restores P4.
+The archive of a view is exempt, because salvage waits for it, and then holds what it has missed. The first version forgot that an archive and `OPTIMIZE` also send the request
+of `SYSTEM SYNC REPLICA`, so a held insert stopped drops. `TestArchiveDoesNotWaitForHeldInsert` found that.
 
-**Tests.** `TestAssumedLostReplicaReturnsItsRowsOnce`, `TestOldDiskDoesNotUndoDiscard`. The history check accepts the mark after a forced restore, and checks such a read as an unmarked one.
-`TestExpectedFailureSequentialReadIsNotMarkedBesideHeldInsert` shows what is left.
+**The last row.** With the first three, `history -disasters "journals and registry" -duration 70s -round-duration 6s -writers 4 -seed 7002` still had 14 violations. The read that was traced was a marked one,
+which the check judges as unmarked, because `--from-parts` promises every saved row. The operator had asked to keep the rows, and 283 inserts were held.
+
+| Option | Result |
+| --- | --- |
+| Let the check accept such a marked read | Built and removed. The result can lack a whole shard that no flag has given up, and most drivers ignore the mark. |
+| Replay `moved` inserts without a command | Not enough: 104 of the 283 were held only as `incomplete`. |
+| Store that the operator has kept a part, and approve its replay | It would make the reads complete, but needs a field in tombstones and checkpoints. Not built. |
+| Refuse, as during the pending salvage after `--from-parts` | Chosen. It needs only the lowest epoch of the held files. |
+
+**Cost.** Two fields in a reply and one in a report. A shard that has never been forced runs no new check, and `SYSTEM SYNC REPLICA` makes two more confirmations only in one that has.
+In such a shard, any held file stops those statements until an operator decides, also one that a later wipe leaves. A discard needs all three replicas.
+
+**Left.** The pending files of a replica are known only from its reports. If it is down across an election, results lack the rows that only it has, and have no mark.
+A read with `read_scope = 'replica'` does not notice held inserts in the queue of another shard. `BACKUP` and `FREEZE` omit held inserts, as their documents say.
+
+**Tests.** `TestHeldInsertRefusesStatementsThatNeedEverySavedRow` and `TestSequentialReadWaitsForSalvageOfOtherReplica`, which failed on the previous build,
+`TestReadsWaitForRowsThatFromPartsHasHandedToSalvage`, `TestArchiveDoesNotWaitForHeldInsert`, `TestAssumedLostReplicaReturnsItsRowsOnce` and `TestOldDiskDoesNotUndoDiscard`.
+The rules of the history check are unchanged. Its operator, and the tests that inspect a table beside held inserts, now accept the refusal of `SYSTEM SYNC REPLICA`, and then read without the setting.

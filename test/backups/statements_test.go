@@ -49,7 +49,7 @@ func testRestoreKeepsTokensAndOffsets(f *fixture) {
 	const withoutToken = "INSERT INTO identity.t (day, id) VALUES (7, 7)"
 	f.runStatements("CREATE TABLE identity.t " + eventColumns)
 	f.insertBatches("identity.t", 0, 12)
-	f.runStatements(withoutToken, formatStreamInsert("identity.t", "s-0", 0, 10), formatStreamInsert("identity.t", "s-1", 100, 110))
+	f.runStatements(withoutToken, formatStreamInsert("identity.t", "s-0", 0, 10), strings.Replace(formatStreamInsert("identity.t", "s-1", 100, 110), "SETTINGS", "SETTINGS insert_stream_start = 100,", 1))
 	target := f.runQuery("SELECT shard % 3 + 1 FROM system.streams WHERE database = 'identity' AND name = 's-0'")
 	f.runStatements("ALTER TABLE identity.t MOVE STREAM 's-0' TO SHARD "+target, formatStreamInsert("identity.t", "s-0", 10, 20), formatStreamInsert("identity.t", "s-0", 30, 40),
 		"ALTER TABLE identity.t SKIP STREAM 's-2' TO OFFSET 5", "ALTER TABLE identity.t ADD COLUMN doubled UInt64 DEFAULT id * 2", "OPTIMIZE TABLE identity.t PARTITION 1 FINAL")

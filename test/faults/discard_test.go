@@ -129,14 +129,6 @@ func findDiscardLists(t *testing.T, node *clustertest.Node) []string {
 	return paths
 }
 
-// It is correct that a read which forbids stale results fails, or is marked, while it lacks saved rows.
-func TestExpectedFailureSequentialReadIsNotMarkedBesideHeldInsert(t *testing.T) {
-	t.Parallel()
-	f, _ := startWithLostPartition(t)
-	f.omitRemainder()
-	f.requireCount(f.Nodes[0], " SETTINGS select_sequential_consistency = 1", 0, false)
-}
-
 // The third replica has the only copy of the lost partition. A void under a running leader starts no forced epoch.
 func TestVoidBesideAbsentReplicaIsMarkedAndDoesNotBlockSalvage(t *testing.T) {
 	t.Parallel()

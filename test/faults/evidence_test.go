@@ -200,7 +200,7 @@ func TestSalvageDoesNotDoubleRowsThatADefaultHasMoved(t *testing.T) {
 	f.query(lagging, insert)
 	f.query(lagging, "ALTER TABLE moved DROP PARTITION "+f.query(lagging, "SELECT key FROM moved WHERE region = 1"))
 	f.startNodes(holder)
-	f.query(holder, "SYSTEM SYNC REPLICA moved")
+	holder.SyncBesideHeldInserts(t, "moved")
 	if regions := f.query(holder, "SELECT groupArray(region) FROM moved"); regions != "[2]" {
 		t.Fatalf("regions %s, expected [2]", regions)
 	}

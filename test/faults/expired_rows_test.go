@@ -38,8 +38,8 @@ func startExpiryFixture(t *testing.T, shardCount int) *fixture {
 
 func (f *fixture) checkExpiringIDs(node *clustertest.Node, expected string) {
 	f.t.Helper()
-	f.query(node, "SYSTEM SYNC REPLICA expiring")
-	if actual := f.query(node, expiringQuery); actual != expected {
+	node.SyncBesideHeldInserts(f.t, "expiring")
+	if actual := f.queryBesideHeldInserts(node, expiringQuery); actual != expected {
 		f.t.Errorf("%s has the IDs %q, expected %q", node.Name, actual, expected)
 	}
 }

@@ -241,11 +241,11 @@ func (f *fixture) verifyReplicas() {
 	f.t.Helper()
 	running := slices.DeleteFunc(slices.Clone(f.Nodes), func(node *clustertest.Node) bool { return !node.IsRunning() })
 	for _, node := range running {
-		f.query(node, "SYSTEM SYNC REPLICA "+table)
+		node.SyncBesideHeldInserts(f.t, table)
 	}
 	for _, node := range running {
 		// An earlier replica was in sync before a later one had finished its salvage.
-		f.query(node, "SYSTEM SYNC REPLICA "+table)
+		node.SyncBesideHeldInserts(f.t, table)
 		f.requireContent(node, f.query(node, contentQuery+replicaScope))
 	}
 }

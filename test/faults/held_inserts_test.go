@@ -224,7 +224,7 @@ func TestSalvageCommandDecidesEachInsertOfMergedFile(t *testing.T) {
 	f.loseHolder(holder, erased, lagging)
 	f.runRestore(0, "--assume-lost", holder.Name)
 	f.startNodes(holder)
-	f.query(holder, "SYSTEM SYNC REPLICA amounts")
+	holder.SyncBesideHeldInserts(t, "amounts")
 	f.query(holder, "ALTER TABLE amounts ATTACH PARTITION 0")
 	f.query(holder, "ALTER TABLE amounts FREEZE WITH NAME 'held'") // A held insert blocks no read.
 	if ids := f.query(holder, query); ids != "" {
@@ -248,7 +248,7 @@ func TestSalvageCommandDecidesEachInsertOfMergedFile(t *testing.T) {
 	require.NoError(t, holder.Erase())
 	f.startNodes(holder)
 	holder.WaitForResult(t, "SELECT count() > 0 FROM system.detached_parts WHERE reason = 'salvage-detached'", "1")
-	f.query(holder, "SYSTEM SYNC REPLICA amounts")
+	holder.SyncBesideHeldInserts(t, "amounts")
 	if response := f.runSalvage(0, "replay", "--all", "--table", "amounts"); len(response.Resolved) != 1 {
 		t.Errorf("response %+v, expected the replay of 1 insert", response)
 	}
@@ -294,7 +294,7 @@ func TestUpgradeHoldsDeferredSalvageOfPreviousRelease(t *testing.T) {
 	for _, node := range cluster.Nodes {
 		node.Command[0] = clustertest.GetBinary(t)
 		require.NoError(t, node.Restart(t.Context()))
-		f.query(node, "SYSTEM SYNC REPLICA "+table)
+		node.SyncBesideHeldInserts(t, table)
 	}
 	f.requireCommand("salvage", 1, "lodestone upgrade finalize")
 	// After a rollback, the previous release must still report the held file.

@@ -126,7 +126,7 @@ func TestSalvageDoesNotUndoDropOfRetryInOtherPartition(t *testing.T) {
 	f.query(lagging, insert)
 	f.query(lagging, "ALTER TABLE amounts DROP PARTITION '"+lagging.Name+"'")
 	f.startNodes(holder)
-	f.query(holder, "SYSTEM SYNC REPLICA amounts")
+	holder.SyncBesideHeldInserts(t, "amounts")
 	if hosts := f.query(holder, "SELECT host FROM amounts"); hosts != "" {
 		t.Errorf("the table has rows of %q, expected none", hosts)
 	}

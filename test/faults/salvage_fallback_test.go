@@ -110,7 +110,7 @@ func TestSalvageHoldsFallbackInsertThatPreviousReleaseCanHaveSavedAgain(t *testi
 		}
 	}
 	f.startNodes(holder)
-	f.query(holder, "SYSTEM SYNC REPLICA amounts")
+	holder.SyncBesideHeldInserts(t, "amounts")
 	if rowCount := f.queryNumber(holder, "SELECT count() FROM amounts"); rowCount != 1 {
 		t.Fatalf("%d rows, expected 1", rowCount)
 	}

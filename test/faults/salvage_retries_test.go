@@ -41,12 +41,12 @@ func checkSalvageAfterRetries(t *testing.T, expectedRefusedCount int, formatInse
 	}
 	f.startNodes(holder)
 	checkRows := func(step string) {
-		f.query(holder, "SYSTEM SYNC REPLICA amounts")
+		holder.SyncBesideHeldInserts(t, "amounts")
 		if actual, expected := f.query(holder, "SELECT count(), uniqExact(id) FROM amounts"), fmt.Sprintf("%d\t%[1]d", insertCount); actual != expected {
 			t.Errorf("after %s: row count and distinct IDs %q, expected %q", step, actual, expected)
 		}
 	}
-	f.query(holder, "SYSTEM SYNC REPLICA amounts")
+	holder.SyncBesideHeldInserts(t, "amounts")
 	for _, insert := range f.runSalvage(2, "replay", "--all").Held {
 		if insert.Reason != replay.MakeReasonList(replay.Equal) || insert.CanReplay {
 			t.Errorf("insert %+v remains held, expected only those with a retry", insert)
@@ -80,7 +80,7 @@ func TestSalvageHoldsInsertAfterDropOfVaryingDefault(t *testing.T) {
 	f.query(lagging, "ALTER TABLE amounts DROP COLUMN v")
 	f.query(lagging, insert)
 	f.startNodes(holder)
-	f.query(holder, "SYSTEM SYNC REPLICA amounts")
+	holder.SyncBesideHeldInserts(t, "amounts")
 	if rowCount := f.queryNumber(holder, "SELECT count() FROM amounts"); rowCount != 1 {
 		t.Errorf("%d rows, expected 1", rowCount)
 	}

@@ -67,7 +67,7 @@ func TestVoidOmitsRemainderOfInsert(t *testing.T) {
 	}
 	f.waitForHeldFiles(f.Nodes[0])
 	for _, node := range f.Nodes {
-		f.query(node, "SYSTEM SYNC REPLICA "+table)
+		node.SyncBesideHeldInserts(t, table)
 		node.WaitForResult(t, "SELECT count() FROM "+table, "0")
 	}
 }

@@ -32,7 +32,7 @@ func TestSalvageKeepsAndReportsRowsThatItCannotDecide(t *testing.T) {
 		f.query(lagging, insert)
 	}
 	f.startNodes(holder)
-	f.query(holder, "SYSTEM SYNC REPLICA amounts")
+	holder.SyncBesideHeldInserts(t, "amounts")
 	holder.WaitForResult(t, "SELECT amount FROM amounts ORDER BY amount", "1\n2\n4\n5")
 	const expectedFiles = "1\tsalvage-equal\n3\tsalvage-conflict"
 	if actual := f.query(holder, "SELECT partition_id, reason FROM system.detached_parts ORDER BY partition_id"); actual != expectedFiles {
@@ -55,7 +55,7 @@ func startWithUnloggedFiles(t *testing.T, fileCount int) *fixture {
 	holder, lost, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
 	lagging.Kill()
 	f.insertBatches(holder, 1)
-	f.query(holder, "SYSTEM SYNC REPLICA events")
+	holder.SyncBesideHeldInserts(t, "events")
 	var paths []string
 	for partition := range partitionCount {
 		paths = append(paths, f.listPartPaths(holder, partition)...)
@@ -78,7 +78,7 @@ func startWithUnloggedFiles(t *testing.T, fileCount int) *fixture {
 	f.runRestore(0, "--assume-lost", lost.Name)
 	holder.WaitForResult(t, "SELECT count() FROM system.detached_parts WHERE reason = 'salvage-unlogged'", strconv.Itoa(fileCount))
 	f.startNodes(lost)
-	f.query(lost, "SYSTEM SYNC REPLICA events")
+	lost.SyncBesideHeldInserts(t, "events")
 	return f
 }
 

@@ -8,6 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
@@ -71,12 +72,12 @@ func (f viewFixture) returnHolder(directory string) {
 	f.holder.Kill()
 	f.replaceDisk(f.holder, directory)
 	f.startNodes(f.holder)
-	f.query(f.holder, "SYSTEM SYNC REPLICA source")
+	f.holder.SyncBesideHeldInserts(f.t, "source")
 }
 
 func (f viewFixture) requireCounts(expectedView, expectedSource string) {
 	f.t.Helper()
-	if view, source := f.query(f.survivor, countViewRows), f.query(f.survivor, countSourceRows); view != expectedView || source != expectedSource {
+	if view, source := f.queryBesideHeldInserts(f.survivor, countViewRows), f.queryBesideHeldInserts(f.survivor, countSourceRows); view != expectedView || source != expectedSource {
 		f.t.Fatalf("the view has %s and the source %s rows, expected %s and %s", view, source, expectedView, expectedSource)
 	}
 }
@@ -170,12 +171,26 @@ func (f viewFixture) missArchive() {
 	f.replaceDisk(f.survivor, oldDirectory)
 }
 
+// An archive reads the source like a sequential read. Drops and the TTL would otherwise wait for the operator.
+func TestArchiveDoesNotWaitForHeldInsert(t *testing.T) {
+	t.Parallel()
+	f := startViewFixture(t, "")
+	directory := f.abandonInsert()
+	f.query(f.survivor, "ALTER TABLE source DROP PARTITION 1")
+	f.returnHolder(directory)
+	requireRefusal(t, f.holder, countViewRows, errcode.AllReplicasAreStale, heldAdvice)
+	f.query(f.survivor, buildViewInsert(2))
+	f.query(f.survivor, "ALTER TABLE source DROP PARTITION 1")
+	f.requireCommand("salvage replay --all", 0)
+	f.requireCounts("[(0,2),(1,2),(2,2)]", "4")
+}
+
 func TestInsertOfMissedArchiveIsHeld(t *testing.T) {
 	t.Parallel()
 	f := startViewFixture(t, "")
 	f.missArchive()
 	f.returnHolder(f.fork())
-	f.query(f.holder, "SYSTEM SYNC REPLICA counts")
+	f.holder.SyncBesideHeldInserts(t, "counts")
 	f.requireCounts("[(0,2)]", "2")
 	f.requireCommand("salvage replay --all --reason archive", 0, "Replayed: 1 insert with 1 row.")
 	f.requireCommand("salvage replay --all --reason counted --skip-views", 0, "Replayed: 1 insert with 2 rows.")

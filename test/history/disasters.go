@@ -134,7 +134,8 @@ func (d *activeDataLossFault) readBatches(ctx context.Context) {
 	})
 }
 
-// waitForUnmarkedReads resolves the held inserts until the shard, whose replicas have all rejoined, marks no result as stale.
+// waitForUnmarkedReads resolves the held inserts until the shard, whose replicas have all rejoined, marks no result as stale,
+// and is in sync.
 func (d *activeDataLossFault) waitForUnmarkedReads(ctx context.Context) error {
 	return d.runner.waitUntil(ctx, func() error {
 		if err := d.resolveHeldInserts(ctx); err != nil {
@@ -145,7 +146,8 @@ func (d *activeDataLossFault) waitForUnmarkedReads(ctx context.Context) error {
 			if read.IsStale {
 				return fmt.Errorf("the result stays marked although no insert is held: %s", describeRead(&read))
 			}
-			return read.getError()
+			_, err := d.runner.sendStatement(ctx, target, Statement{Kind: Maintenance, Table: source.name, Text: "SYSTEM SYNC REPLICA " + source.name})
+			return errors.Join(err, read.getError())
 		})
 	})
 }

@@ -143,9 +143,17 @@ func (s *forkScript) checkRows(ctx context.Context, targets []*node, canLackRows
 		return nil
 	}
 	for _, target := range targets {
-		output, err := s.runner.queryUntilSuccess(ctx, target, Statement{Kind: Maintenance, Table: s.table,
-			Text: "SELECT id, key, extra FROM " + s.table + " ORDER BY id SETTINGS read_scope = 'replica', select_sequential_consistency = 1"})
-		if err != nil {
+		var output string
+		if err := s.runner.waitUntil(ctx, func() (err error) {
+			statement := Statement{Kind: Maintenance, Table: s.table, Text: "SELECT id, key, extra FROM " + s.table + " ORDER BY id SETTINGS read_scope = 'replica'"}
+			sequential := statement
+			sequential.Text += ", select_sequential_consistency = 1"
+			// An insert into a detached partition stays held. The marked result must have the same rows.
+			if output, err = s.runner.sendStatement(ctx, target, sequential); isRefusedForHeldInserts(err) {
+				output, err = s.runner.sendStatement(ctx, target, statement)
+			}
+			return err
+		}); err != nil {
 			return err
 		}
 		if err := compareScriptRows(s.rows, output, canLackRowsAtRisk); err != nil {

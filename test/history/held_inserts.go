@@ -43,31 +43,48 @@ func (o operator) executeSalvage(ctx context.Context, action string, ids ...stri
 	return response.Held, nil
 }
 
-// resolveHeldInserts follows the runbook until only inserts into detached partitions are held. It replays each insert that was
-// logged. One that was only staged can have been refused, so the record of its client decides.
+// isRefusedForHeldInserts reports whether err asks for an operator's decision on held inserts.
+func isRefusedForHeldInserts(err error) bool {
+	return err != nil && strings.Contains(err.Error(), "salvage holds inserts")
+}
+
+// syncBesideHeldInserts runs SYSTEM SYNC REPLICA once, and accepts its refusal for held inserts. That follows the whole wait.
+func (r *runner) syncBesideHeldInserts(ctx context.Context, target *node, operand string) error {
+	if _, err := r.sendStatement(ctx, target, Statement{Kind: Maintenance, Text: "SYSTEM SYNC REPLICA " + operand}); !isRefusedForHeldInserts(err) {
+		return err
+	}
+	return nil
+}
+
 func (d *activeDataLossFault) resolveHeldInserts(ctx context.Context) error {
-	return d.runner.waitUntil(ctx, func() error {
-		held, err := d.executeSalvage(ctx, "list")
+	return d.replayOrDiscardHeldInserts(ctx, d.record.Kind == FromParts)
+}
+
+// replayOrDiscardHeldInserts follows the runbook until only inserts into detached partitions are held. It replays each insert that was
+// logged. One that was only staged can have been refused, so the record of its client decides.
+func (o operator) replayOrDiscardHeldInserts(ctx context.Context, isFromParts bool) error {
+	return o.runner.waitUntil(ctx, func() error {
+		held, err := o.executeSalvage(ctx, "list")
 		held = slices.DeleteFunc(held, func(insert heldInsert) bool { return insert.Reason == "detached" && !insert.CanReplay })
 		if err != nil || len(held) == 0 {
 			return err
 		}
-		isAcknowledged, idsByAction := findAcknowledgedTokens(d.runner.copyHistory()), map[string][]string{}
+		isAcknowledged, idsByAction := findAcknowledgedTokens(o.runner.copyHistory()), map[string][]string{}
 		for _, insert := range held {
 			isSaved, hasToken := isAcknowledged[insert.BlockID]
 			action := "discard"
 			reasons := strings.Split(insert.Reason, ",")
-			isUnlogged, isFromParts := slices.Contains(reasons, "unlogged"), d.record.Kind == FromParts
+			isUnlogged := slices.Contains(reasons, "unlogged")
 			// Only --keep-unproven accepts a part of an insert that was never logged.
 			isSaved = isSaved && (isFromParts || !slices.Contains(reasons, "incomplete"))
 			if insert.CanReplay && (!isUnlogged || isSaved || !hasToken && isFromParts) {
 				action = "replay"
 			}
 			if action == "replay" && slices.Contains(reasons, "deleted") {
-				d.runner.recordUnfilteredReplay(insert)
+				o.runner.recordUnfilteredReplay(insert)
 			}
 			if action == "replay" && slices.Contains(reasons, "counted") {
-				if isCounted, err := d.runner.isCountedByView(ctx, insert); err != nil {
+				if isCounted, err := o.runner.isCountedByView(ctx, insert); err != nil {
 					return err
 				} else if isCounted {
 					action = "replay --skip-views"
@@ -76,7 +93,7 @@ func (d *activeDataLossFault) resolveHeldInserts(ctx context.Context) error {
 			idsByAction[action] = append(idsByAction[action], insert.ID)
 		}
 		for action, ids := range idsByAction {
-			_, actionError := d.executeSalvage(ctx, action, ids...)
+			_, actionError := o.executeSalvage(ctx, action, ids...)
 			err = errors.Join(err, actionError)
 		}
 		return cmp.Or(err, fmt.Errorf("inserts %v were held", held))

@@ -29,7 +29,9 @@ func (r *runner) waitForDeliveries(ctx context.Context) error {
 		names = append(names, r.database+"."+viewSourceName)
 	}
 	for _, name := range names {
-		if err := r.executeUntilSuccess(ctx, r.nodes[0], Statement{Kind: Maintenance, Text: "SYSTEM SYNC REPLICA " + name + " ON CLUSTER " + r.cluster.ClusterName}); err != nil {
+		if err := r.waitUntil(ctx, func() error {
+			return r.syncBesideHeldInserts(ctx, r.nodes[0], name+" ON CLUSTER "+r.cluster.ClusterName)
+		}); err != nil {
 			return err
 		}
 	}

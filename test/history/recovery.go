@@ -16,7 +16,10 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
 
-const inSyncState = "in sync"
+const (
+	inSyncState     = "in sync"
+	incompleteState = "incomplete" // In sync except for held inserts.
+)
 
 // waitUntil repeats check until it returns nil. After Options.RecoveryTimeout it returns the last error.
 func (r *runner) waitUntil(ctx context.Context, check func() error) error {
@@ -104,8 +107,7 @@ func (r *runner) waitForReplicas(ctx context.Context) error {
 			if err := r.checkParts(ctx, target, source); err != nil {
 				return err
 			}
-			_, err := r.sendStatement(ctx, target, Statement{Kind: Maintenance, Table: source.name, Text: "SYSTEM SYNC REPLICA " + source.name})
-			if err != nil || source != r.tables[0] {
+			if err := r.syncBesideHeldInserts(ctx, target, source.name); err != nil || source != r.tables[0] {
 				return err
 			}
 			return r.checkNodeState(ctx, target)
@@ -143,13 +145,13 @@ func readStatus(ctx context.Context, target *node) (status clusterStatus, err er
 	return status, err
 }
 
-// checkNodeState returns nil if the status says that target is in sync, which covers the catalog too.
+// checkNodeState returns nil if the status says that target is in sync except for held inserts, which covers the catalog too.
 func (r *runner) checkNodeState(ctx context.Context, target *node) error {
 	status, err := readStatus(ctx, target)
 	if err != nil {
 		return err
 	}
-	if state := status.Shards[target.Shard-1].Nodes[target.Replica].State; state != inSyncState {
+	if state := status.Shards[target.Shard-1].Nodes[target.Replica].State; state != inSyncState && state != incompleteState {
 		return fmt.Errorf("the state of %s is %q, expected %q; problems: %+v", target.Name, state, inSyncState, status.Problems)
 	}
 	return nil

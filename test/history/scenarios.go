@@ -67,7 +67,7 @@ func (d *activeDataLossFault) saveWithoutSurvivor(ctx context.Context, stopSurvi
 		defer r.definitionMutex.Unlock()
 	}
 	for _, name := range names {
-		if err := r.executeUntilSuccess(ctx, d.targets[0], Statement{Kind: Maintenance, Text: "SYSTEM SYNC REPLICA " + name}); err != nil {
+		if err := r.waitUntil(ctx, func() error { return r.syncBesideHeldInserts(ctx, d.targets[0], name) }); err != nil {
 			return err
 		}
 	}

@@ -116,11 +116,12 @@ func (r *runner) readCountedBatches(ctx context.Context, target *node, query str
 	return read.getError()
 }
 
-// isCountedByView compares a held insert with the view, as the runbook asks for the reason "counted".
+// isCountedByView compares a held insert with the view, as the runbook asks for the reason "counted". A sequential read is refused
+// beside that insert. No fault is active, so the default one is current too.
 func (r *runner) isCountedByView(ctx context.Context, insert heldInsert) (bool, error) {
 	for batch := range r.viewBatchCount.Load() + 1 {
 		if id := identity.MakeTokenID(fmt.Sprint(batch)); fmt.Sprintf("%x", id[:]) == insert.BlockID {
-			text := fmt.Sprintf("SELECT sum(row_count) FROM %s.%s WHERE batch_id = %d SETTINGS select_sequential_consistency = 1", r.database, viewTargetName, batch)
+			text := fmt.Sprintf("SELECT sum(row_count) FROM %s.%s WHERE batch_id = %d", r.database, viewTargetName, batch)
 			rowCount, err := r.sendStatement(ctx, r.nodes[0], Statement{Kind: Maintenance, Text: text})
 			return rowCount == fmt.Sprint(viewBatchRows), err
 		}

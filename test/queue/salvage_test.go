@@ -47,7 +47,7 @@ func TestReplayedQueuedInsertIsNoLongerHeld(t *testing.T) {
 	})
 
 	f.query("ALTER TABLE events ATTACH PARTITION 0")
-	f.query("SYSTEM SYNC REPLICA ON CLUSTER default events")
+	f.node.SyncBesideHeldInserts(t, "ON CLUSTER default events")
 	for _, id := range heldIDs[1:] {
 		if result := clustertest.RunCommand(t, "salvage", "replay", id, "--config", f.ConfigPath); result.ExitCode != 0 {
 			t.Fatalf("the replay of %s has exit code %d, expected 0: %s%s", id, result.ExitCode, result.Stdout, result.Stderr)

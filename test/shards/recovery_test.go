@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -131,6 +132,15 @@ func startWithLostTokens(t *testing.T, count int) (f *fixture, replicas []*clust
 	return f, replicas, ids
 }
 
+// syncBesideHeldInserts waits until every node is in sync or holds inserts, and then for expectedStatus.
+func (f *fixture) syncBesideHeldInserts(expectedStatus string) {
+	f.t.Helper()
+	for _, node := range f.Nodes {
+		node.SyncBesideHeldInserts(f.t, "events")
+	}
+	f.waitForCommand("status", 2, expectedStatus)
+}
+
 // A fork loses three inserts whose tokens then move. The client repeats two of them, of which a fork of the added shard loses one.
 func TestSalvageHoldsMovedTokens(t *testing.T) {
 	f, replicas, ids := startWithLostTokens(t, 3)
@@ -139,13 +149,13 @@ func TestSalvageHoldsMovedTokens(t *testing.T) {
 	f.requireResult("SELECT count() FROM events", "2")
 
 	added := f.ListReplicas(4)
-	f.waitForCommand("status", 2, "12 of 12 nodes are in sync")
+	f.syncBesideHeldInserts("9 of 12 nodes are in sync")
 	clustertest.KillNodes(added[2])
 	f.insertRange("events", ids[2], ids[2]+1)
 	f.forkShard(4)
 	f.waitForCommand("salvage replay --all", 2, "shard 4 can have retries")
 	clustertest.StartNodes(t, added[0])
-	f.waitForCommand("status", 2, "12 of 12 nodes are in sync")
+	f.syncBesideHeldInserts("6 of 12 nodes are in sync")
 	f.replayAndDiscardEqual(6, 2)
 	for _, id := range ids {
 		f.insertRange("events", id, id+1)
@@ -188,8 +198,9 @@ func testAbandonedGrowth(t *testing.T, shardCount int) {
 	}
 	f.query("ALTER TABLE events ADD SHARDS")
 	const countRows = "SELECT count(), uniqExact(id) FROM events SETTINGS select_sequential_consistency = 1"
-	f.requireResult(countRows, "42\t21")
+	f.requireResult("SELECT count(), uniqExact(id) FROM events", "42\t21")
 	f.waitForCommand("salvage list --token "+buildInsert("", movedIDs[1]).Token, 2, "moved")
+	f.requireError(client.Request{Query: countRows}, "lodestone salvage list")
 	f.replayAndDiscardEqual(44, 1)
 	f.requireResult(countRows, "44\t22")
 	f.insertRange("events", 0, 20)
@@ -198,6 +209,35 @@ func testAbandonedGrowth(t *testing.T, shardCount int) {
 	}
 	f.requireResult(countRows, "44\t22")
 	f.waitUntilHealthy()
+}
+
+// The operator has asked to keep the rows, which then wait in salvage. A result without them would lack the whole shard.
+func TestReadsWaitForRowsThatFromPartsHasHandedToSalvage(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.insertRange("events", 0, 20)
+	f.GrowTo(t, 2)
+	f.query("ALTER TABLE events ADD SHARDS")
+	replicas := f.ListReplicas(1)
+	for range 2 {
+		f.insertRange("events", 0, 20) // A moved token waits until the catalog has recorded the previous restore.
+		f.waitUntilHealthy()
+		clustertest.KillNodes(replicas...)
+		for _, replica := range replicas {
+			require.NoError(t, os.RemoveAll(filepath.Join(replica.DataDirectory, "journal")))
+		}
+		f.wipeRegistry()
+		clustertest.StartNodes(t, replicas...)
+		f.waitForCommand("restore --from-parts --keep-unproven", 0, "")
+		f.query("INSERT INTO events SETTINGS insert_deduplication_token = 'later' VALUES (1000, 0)")
+	}
+	f.waitForCommand("salvage list", 2, "moved")
+	const countRows = "SELECT count() FROM events WHERE id < 20"
+	f.requireError(client.Request{Query: countRows}, "lodestone salvage list")
+	if !f.node.MustExecuteWithRetries(t, client.Request{Query: countRows + " SETTINGS fallback_to_stale_replicas_for_distributed_queries = 1"}).Stale {
+		t.Error("the result of a read that accepts stale data is not marked")
+	}
+	f.waitForCommand("salvage replay --all", 0, "")
+	f.requireResult(countRows, "40")
 }
 
 // The second forced restore adopts the disk that the first has given up, after a retry has reached the added shard.

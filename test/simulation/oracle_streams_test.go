@@ -183,6 +183,7 @@ func (o *oracle) checkBatchResult(i *insert, result insertion.Result, a *attempt
 	case result.Kind == insertion.RefusedRange:
 		o.recordCoverage([...]string{
 			manifest.MisplacedRange: "misplaced batch", manifest.ReleasedRange: "released batch", manifest.PausedRange: "paused batch", manifest.UndecidedRange: "undecided batch",
+			manifest.PrematureRange: "premature batch",
 		}[result.Range.Cause])
 		return
 	case result.Kind == insertion.Duplicate:

@@ -41,6 +41,8 @@ type insert struct {
 	shift     int
 	expiresAt time.Duration // Since startTime.
 	stream    schema.StreamRange
+	// followsStart is that of manifest.Block.
+	followsStart bool
 	// origin is set in a queued or rejected copy of it, whose partitions have prefix.
 	origin *insert
 	prefix string
@@ -65,7 +67,7 @@ func (i *insert) getBlock() manifest.Block {
 		block.ID = schema.MakeContentID(block.ContentHash)
 	}
 	if block.Stream = i.stream; !i.stream.IsZero() {
-		block.ID = stream.MakeBlockID(i.stream)
+		block.ID, block.FollowsStart = stream.MakeBlockID(i.stream), i.followsStart
 	}
 	block.PartitionCount = uint32(len(partitionIDs))
 	block.PartitionSetHash = manifest.HashPartitionSet(partitionIDs)

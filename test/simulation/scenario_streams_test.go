@@ -20,6 +20,7 @@ var streamScenarios = []scenario{
 	{name: "batch-overlaps-proposal", run: runBatchOverlapsProposal},
 	{name: "batches-overlap-in-one-entry", run: runBatchesOverlapInOneEntry},
 	{name: "overlap-with-withdrawn-entry", run: runOverlapWithWithdrawnEntry},
+	{name: "batch-precedes-first-batch", run: runBatchPrecedesFirstBatch},
 	{name: "batch-after-drop", run: runBatchAfterDrop},
 	{name: "salvage-overlaps-resent-batch", holdsInserts: true, run: runSalvageOverlapsResentBatch},
 	{name: "resent-batch-is-dropped-beside-detached-one", holdsInserts: true, run: runResentBatchIsDroppedBesideDetachedOne},
@@ -57,6 +58,7 @@ var streamMutations = []mutation{
 	{"stream-proposed", "batch-overlaps-proposal", consumedAgain, []edit{{verdictPath, ".Add(s.Proposed[offsets.Name]...)", ""}}},
 	{"stream-one-entry", "batches-overlap-in-one-entry", consumedAgain, []edit{{verdictPath, "if slices.ContainsFunc(c[offsets.Name], offsets.Overlaps) {", "if false {"}}},
 	{"stream-withdrawn", "overlap-with-withdrawn-entry", "passes offset", []edit{{verdictPath, " && current.Range.Gap.From >= reserved.Gap.From", ""}}},
+	{"stream-first-batch", "batch-precedes-first-batch", wrongAnswer, []edit{{verdictPath, "case block.FollowsStart && ", "case false && "}}},
 	{"stream-never-partial", "batch-after-drop", consumedAgain, []edit{{verdictPath, "return manifest.Verdict{Kind: manifest.DuplicateBlock} // A producer", "return byID //"}}},
 	{"stream-salvage", "salvage-overlaps-resent-batch", consumedAgain, []edit{{verdictPath, " && (hasRows || isPartial || s.hasLogged(block, indexed))", ""}}},
 	{"stream-voided-batch", "voided-batch-returns", "has 0 copies", []edit{{verdictPath, " || s.hasLogged(block, indexed)", ""}}},
@@ -216,6 +218,31 @@ func runOverlapWithWithdrawnEntry(s *script, r1, r2, r3 *node) {
 	s.waitForLeader(r1)
 	commits.release()
 	waitForOverlap()
+}
+
+// The second batch is reserved while the first is proposed, and commits after that has been withdrawn.
+func runBatchPrecedesFirstBatch(s *script, r1, r2, r3 *node) {
+	second := s.createBatchIn(s.group, 2, 4)
+	second.followsStart = true
+	s.checkBatch(s.group, 2, 4, manifest.PrematureRange)
+	s.holdSteps(tickStep, r2) // Neither takes over.
+	s.holdSteps(tickStep, r3)
+	s.registry.downUntil = [replicaCount]time.Duration{endOfOutage, endOfOutage, endOfOutage}
+	s.startAttempt(s.createInsertInto("3"))
+	s.runFor(deliveryTime)
+	waitForFirst := s.startBatches(s.group, s.createBatchIn(s.group, 0, 2))
+	s.runFor(deliveryTime)
+	commits := s.holdCommits()
+	waitForSecond := s.startBatches(s.group, second)
+	s.waitForStep(commits)
+	waitForFirst()
+	s.registry.downUntil = [replicaCount]time.Duration{}
+	s.waitForLeader(r1)
+	commits.release()
+	waitForSecond()
+	s.checkBatch(s.group, 2, 4, manifest.PrematureRange)
+	s.saveBatch(0, 2)
+	s.saveBatch(2, 4)
 }
 
 const endOfOutage = time.Hour

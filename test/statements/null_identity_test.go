@@ -165,7 +165,7 @@ func testStreamsOfNullTables(f nullFixture) {
 
 	// A view with the columns of its target takes inserts, which are those of the target.
 	f.runStatements("CREATE TABLE $.bids AS $.events ENGINE = Null", "CREATE MATERIALIZED VIEW $.bids_view TO $.events AS SELECT * FROM $.bids",
-		sendBatch("bids", 0, 20), sendBatch("bids_view", 10, 12))
+		sendBatch("bids", 0, 20), strings.Replace(sendBatch("bids_view", 10, 12), "SETTINGS", "SETTINGS insert_stream_start = 10,", 1))
 	f.requireResult("SELECT table, next_offset FROM system.streams WHERE database = '$' AND name = 'partition-0' AND table LIKE 'bids%' ORDER BY table", "bids 20, bids_view 12")
 }
 

@@ -34,7 +34,7 @@ func TestBatches(t *testing.T) {
 
 func testOverlap(f *fixture) {
 	f.requireResult(selectStream("count()", "a"), "0")
-	if f.save("a", 1000, 1010).Duplicate || !f.save("a", 1000, 1010).Duplicate {
+	if f.saveFirst("a", 1000, 1010).Duplicate || !f.save("a", 1000, 1010).Duplicate {
 		f.t.Fatal("expected that exactly the second of two equal batches is a duplicate")
 	}
 	f.requireOverlap("a", 1000, 1005, 1010)
@@ -286,6 +286,7 @@ func testMaterializedView(f *fixture) {
 func testTTL(f *fixture) {
 	f.query("CREATE TABLE expiring (stream String, id UInt64) ENGINE = MergeTree ORDER BY id TTL toDateTime(id)")
 	batch := useTable(buildBatch("s", 1, 10), "expiring")
+	batch.Settings["insert_stream_start"] = "1"
 	f.node.MustExecuteWithRetries(f.t, batch)
 	f.node.WaitForResult(f.t, "SELECT count() FROM expiring", "0")
 	f.requireError(batch, errcode.DuplicateDataPart, "next_offset=10")
@@ -297,10 +298,28 @@ func testSkipDeclaresStart(f *fixture) {
 	f.requireResult(selectStream("next_offset, gap_end", "declared"), "100\t110")
 }
 
-// The batch [0, 10) never reaches the cluster. It would be correct that next_offset is 0, but the stream equals one that begins at 10.
-func TestExpectedFailureFailedFirstBatchLeavesNoGap(t *testing.T) {
+// The first batch of each stream has not reached the cluster. A later one would hide its offsets from next_offset.
+func TestLaterBatchWaitsForFirst(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, 1)
-	f.save("late", 10, 20)
-	f.requireResult(selectStream("first_offset, next_offset, gaps", "late"), "10\t20\t[]")
+	shared := startFixture(t, 2)
+	for _, start := range []int{0, 100} {
+		for _, node := range []*clustertest.Node{shared.Nodes[0], shared.Nodes[3]} { // One of them forwards the batch.
+			name := fmt.Sprint(node.Name, "-from-", start*2)
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				f := &fixture{Cluster: shared.Cluster, t: t, node: node}
+				first, second := buildBatch(name, start, start+10), buildBatch(name, start+10, start+20)
+				if start > 0 {
+					first.Settings["insert_stream_start"], second.Settings["insert_stream_start"] = strconv.Itoa(start), strconv.Itoa(start)
+				}
+				f.requireError(second, errcode.TableIsReadOnly, "set insert_stream_start")
+				f.requireResult(selectStream("count()", name), "0")
+				f.node.MustExecuteWithRetries(t, first)
+				f.save(name, start+20, start+30) // A stream with offsets needs no start.
+				f.requireResult(selectStream("next_offset, gap_end", name), fmt.Sprint(start+10, "\t", start+20))
+				f.node.MustExecuteWithRetries(t, second)
+				f.requireOffsets(name, start, start+30)
+			})
+		}
+	}
 }

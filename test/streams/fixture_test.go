@@ -62,6 +62,14 @@ func (f *fixture) save(name string, from, to int) client.Result {
 	return f.node.MustExecuteWithRetries(f.t, buildBatch(name, from, to))
 }
 
+// saveFirst is save for a batch at the start of its stream.
+func (f *fixture) saveFirst(name string, from, to int) client.Result {
+	f.t.Helper()
+	request := buildBatch(name, from, to)
+	request.Settings["insert_stream_start"] = strconv.Itoa(from)
+	return f.node.MustExecuteWithRetries(f.t, request)
+}
+
 // requireError repeats request while its error is another one that clients retry.
 func (f *fixture) requireError(request client.Request, expectedCode errcode.Code, expectedText string) {
 	f.t.Helper()

@@ -87,7 +87,7 @@ func TestForkThatMissedDropPausesStreams(t *testing.T) {
 	}, "")
 	f.requireError(buildBatch("s", 10, 20), errcode.TableIsReadOnly, "had missed a drop")
 	f.requireError(client.Request{Query: "ALTER TABLE events MOVE STREAM 's' TO SHARD 2"}, errcode.TableIsReadOnly, "are paused")
-	f.save("other", 1, 2)
+	f.saveFirst("other", 1, 2)
 	f.waitForCommand("status", 3, "SKIP STREAM")
 	f.startNodes(holder)
 	f.node.WaitForResult(t, selectStream("next_offset", "s"), "20")
@@ -100,10 +100,10 @@ func TestForkThatMissedDropPausesStreams(t *testing.T) {
 func TestFromPartsRebuildsOffsets(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 1)
-	f.save("s", 1, 10)
+	f.saveFirst("s", 1, 10)
 	f.save("s", 10, 11)
 	f.save("s", 11, 20)
-	f.save("other", 1, 2)
+	f.saveFirst("other", 1, 2)
 	f.query("OPTIMIZE TABLE events FINAL")
 	f.query("ALTER TABLE events DROP PARTITION 0")
 	f.waitUntilHealthy()
@@ -181,7 +181,7 @@ func TestDeadShardStopsOnlyItsStreams(t *testing.T) {
 	}
 	name, waitingName := names[1], names[3]
 	killNodes(f.listReplicas(3)...)
-	f.save(name, 1, 10)
+	f.saveFirst(name, 1, 10)
 	f.query(fmt.Sprintf("ALTER TABLE events MOVE STREAM '%s' TO SHARD 2", name))
 	f.save(name, 10, 20)
 	f.requireResult(selectStream("next_offset", name), "20")

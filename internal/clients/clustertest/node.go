@@ -3,6 +3,7 @@ package clustertest
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
@@ -62,6 +63,15 @@ func (n *Node) MustExecuteWithRetries(t testing.TB, request client.Request) clie
 func (n *Node) Insert(t testing.TB, table, format, token string, data []byte) client.Result {
 	t.Helper()
 	return n.MustExecuteWithRetries(t, client.Request{Query: "INSERT INTO " + table + " FORMAT " + format, Token: token, Data: data})
+}
+
+// SyncBesideHeldInserts runs SYSTEM SYNC REPLICA for target, and accepts its refusal for held inserts. That follows the whole wait.
+func (n *Node) SyncBesideHeldInserts(t testing.TB, target string) {
+	t.Helper()
+	_, err := n.ExecuteWithRetries(t, client.Request{Query: "SYSTEM SYNC REPLICA " + target})
+	if err != nil && !strings.Contains(err.Error(), "salvage holds inserts") {
+		t.Fatal(err)
+	}
 }
 
 // WaitForResult repeats query until its output equals expected.

@@ -39,7 +39,8 @@ func (x *execution) beginInsert(ctx context.Context, statement *sql.Insert) (ins
 		ShardID: x.settings.InsertShardID, Priority: x.settings.Priority, IsUnordered: statement.Select != nil, HasUnorderedStates: statement.Select != nil,
 		MaxPartitionCount: x.settings.MaxPartitionsPerInsert, AllowsMaterialized: x.settings.InsertAllowsMaterialized, User: x.session.User.Name, Origin: x.session.Origin,
 		IsFallbackTokenUnused: x.settings.InsertIsFirstAttempt, SourceEndOffset: x.settings.InsertStreamSourceEnd, MustBeEmpty: x.settings.InsertStreamIsEmpty,
-		Stream: schema.StreamRange{Name: x.settings.InsertStream, OffsetRange: schema.OffsetRange{From: x.settings.InsertStreamFrom, To: x.settings.InsertStreamTo}},
+		FollowsStart: x.settings.InsertStreamFrom > x.settings.InsertStreamStart,
+		Stream:       schema.StreamRange{Name: x.settings.InsertStream, OffsetRange: schema.OffsetRange{From: x.settings.InsertStreamFrom, To: x.settings.InsertStreamTo}},
 		ResolveAgain: func(ctx context.Context, cause error) (*schema.Table, error) {
 			state, err := x.config.Catalog.ConfirmAfterError(ctx, cause)
 			if err != nil {

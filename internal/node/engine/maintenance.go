@@ -24,6 +24,8 @@ type maintenanceRequest struct {
 	// FirstVersion and PartitionIDs select the inserts of findNewInsertsMethod. The empty ID stands for all.
 	FirstVersion uint64   `cbor:",omitempty"`
 	PartitionIDs []string `cbor:",omitempty"`
+	// IncludesSalvage marks the sql.SyncReplica of a user's statement. An archive or an OPTIMIZE does not wait for held inserts.
+	IncludesSalvage bool `cbor:",omitempty"`
 	// The other fields are those of a recovery.BackupRequest.
 	TableVersion       uint64
 	PartitionID        string
@@ -124,7 +126,11 @@ func (e *Engine) handleMaintenance(ctx context.Context, request *maintenanceRequ
 	host := e.config.Host
 	switch request.Action {
 	case string(sql.SyncReplica):
-		err = host.Sync(ctx, request.TableUUID)
+		if request.IncludesSalvage {
+			err = host.SyncWithSalvage(ctx, request.TableUUID)
+		} else {
+			err = host.Sync(ctx, request.TableUUID)
+		}
 	case string(sql.RestartReplica):
 		err = host.Restart(ctx, request.TableUUID)
 	case string(sql.MaterializeProjection):

@@ -65,7 +65,7 @@ func (x *execution) runSystem(ctx context.Context, statement *sql.System) error 
 				return err
 			}
 		}
-		return x.maintain(ctx, table, statement.Cluster != "", maintenanceRequest{Action: string(statement.Kind)})
+		return x.maintain(ctx, table, statement.Cluster != "", maintenanceRequest{Action: string(statement.Kind), IncludesSalvage: statement.Kind == sql.SyncReplica})
 	})
 }
 

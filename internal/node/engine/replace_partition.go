@@ -162,7 +162,7 @@ func (e *Engine) handleCopyPartition(ctx context.Context, request *copyRequest) 
 
 // scanPartition visits the rows of the source in this node's shard as they are stored, because a query would combine those of one key.
 func (e *Engine) scanPartition(ctx context.Context, pending *schema.PendingReplacement, fields []column.Field, visit func(*column.Block) error) error {
-	whole, err := e.config.Host.OpenSnapshot(ctx, pending.SourceUUID, part.ReadOptions{WaitForLeader: true, MinimumVersion: pending.SourceVersion})
+	whole, err := e.config.Host.OpenSnapshot(ctx, pending.SourceUUID, part.ReadOptions{WaitForLeader: true, MinimumVersion: pending.SourceVersion, RequiresSalvagedRows: true})
 	if err != nil {
 		return err
 	}

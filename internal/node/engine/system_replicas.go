@@ -56,7 +56,7 @@ func (e *Engine) defineReplicas() *query.VirtualTable {
 		flagColumn("is_readonly", func(r row) bool { return r.item.IsReadOnly }),
 		stringColumn("readonly_reason", func(r row) string { return r.item.Reason }),
 		stringColumn("waiting_for", func(r row) string { return strings.Join(r.item.WaitingFor, ", ") }),
-		flagColumn("is_in_sync", func(r row) bool { return r.item.IsInSync }),
+		flagColumn("is_in_sync", func(r row) bool { return r.item.IsInSync && !r.item.LacksHeldInserts }),
 		flagColumn("is_session_expired", func(r row) bool { return r.item.RegistryError != "" }),
 		stringColumn("zookeeper_exception", func(r row) string { return r.item.RegistryError }),
 		stringColumn("zookeeper_path", getPath),

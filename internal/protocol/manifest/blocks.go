@@ -95,6 +95,8 @@ type Block struct {
 	IsPartial bool `cbor:"-"`
 	// SourceEndOffset, if not 0, is the end of the stream at its source. The leader keeps it in memory, as a measure of the lag.
 	SourceEndOffset uint64 `cbor:"72,keyasint,omitempty"`
+	// FollowsStart marks a producer's batch that begins above the start of its stream, so that it must not be the first to be logged.
+	FollowsStart bool `cbor:"125,keyasint,omitempty"`
 }
 
 // OriginRule says what a replayed block does if an equal insert with another schema.InsertKeys.OriginID has its generation.

@@ -31,10 +31,13 @@ func (m *Manifest) GetForcedIndex() uint64 {
 	return 0
 }
 
+// GetLossIndex returns the index of the last forced epoch start or void, or 0.
+func (m *Manifest) GetLossIndex() uint64 { return max(m.GetForcedIndex(), m.VoidedAt) }
+
 // ListRejoinedReplicas returns the replicas that have, according to progress, journaled the last forced epoch start and the last void.
 // Both need --assume-lost for a replica that is down. A void under a running leader starts no epoch.
 func (m *Manifest) ListRejoinedReplicas(progress [topology.ReplicaCount]Progress) (rejoined ReplicaSet) {
-	lossIndex := max(m.GetForcedIndex(), m.VoidedAt)
+	lossIndex := m.GetLossIndex()
 	for replica := range progress {
 		if progress[replica].Journaled >= lossIndex {
 			rejoined = rejoined.With(replica)

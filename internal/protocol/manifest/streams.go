@@ -115,6 +115,8 @@ const (
 	TooManyStreams
 	TooManyGaps
 	PartialRange // It begins within a PartialBatch, and has other boundaries, values or partitions.
+	// PrematureRange: it has Block.FollowsStart, and its stream has no offsets. The offsets before it would be no gap.
+	PrematureRange
 )
 
 // RangeRefusal is the verdict RefusedRange.

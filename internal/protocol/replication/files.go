@@ -26,25 +26,32 @@ func (g *Group) SalvageFile(file inventory.File) { g.inventory.SalvageFile(file)
 type salvageState struct {
 	pendingCount int
 	minEpoch     manifest.Epoch // Of the files since the directory was last empty.
-	hasHeldFiles bool
+	held         HeldFiles
 }
 
-// SetHeldFiles reports whether the replica has files with inserts that wait for an operator.
-func (g *Group) SetHeldFiles(hasHeldFiles bool) { g.salvage.hasHeldFiles = hasHeldFiles }
+// HeldFiles describes the files of a replica with inserts that wait for an operator.
+type HeldFiles struct {
+	HasFiles bool
+	MinEpoch manifest.Epoch
+}
 
-// mayLackRows reports whether a leader's history has given up rows that can still return: from a replica that has not rejoined, a
-// pending salvage or a held file.
-func (g *Group) mayLackRows() bool {
-	if !g.manifest.HasLoss() {
-		return false
-	}
-	for replica := range g.leadership.followers {
-		if replica != g.config.Replica && g.isResponsive(replica) && g.leadership.followers[replica].report.HasHeldFiles {
-			return true
+// DescribeHeldFiles takes the former names of the files.
+func DescribeHeldFiles(names []string) (held HeldFiles) {
+	for _, name := range names {
+		if epoch := inventory.ParseEpoch(name); !held.HasFiles || epoch < held.MinEpoch {
+			held = HeldFiles{HasFiles: true, MinEpoch: epoch}
 		}
 	}
-	return g.salvage.hasHeldFiles || g.maySalvageRows() || g.manifest.ListRejoinedReplicas(g.leadership.getProgress()) != manifest.AllReplicas
+	return held
 }
+
+func (s *salvageState) addToReport(report *Report) {
+	report.SalvageCount, report.MinSalvageEpoch = s.pendingCount, s.minEpoch
+	report.HasHeldFiles, report.MinHeldEpoch = s.held.HasFiles, s.held.MinEpoch
+}
+
+// SetHeldFiles reports the present held files of the replica.
+func (g *Group) SetHeldFiles(held HeldFiles) { g.salvage.held = held }
 
 // logRejoinedReplicas writes an empty entry if an idle log does not show that a replica has rejoined since a loss.
 // Later leaders, and the salvage of each replica, know that only from the Progress of the last entry.

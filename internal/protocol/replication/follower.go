@@ -202,8 +202,8 @@ func (g *Group) describeJournal() Report {
 func (g *Group) completeReport(report Report) Report {
 	g.reconcile()
 	g.reportSequence++
-	report.Sequence, report.Gaps, report.SalvageCount = g.reportSequence, g.listGaps(), g.salvage.pendingCount
-	report.MinSalvageEpoch, report.HasHeldFiles = g.salvage.minEpoch, g.salvage.hasHeldFiles
+	report.Sequence, report.Gaps = g.reportSequence, g.listGaps()
+	g.salvage.addToReport(&report)
 	return report
 }
 

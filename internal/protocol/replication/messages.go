@@ -80,6 +80,7 @@ type Report struct {
 	UnixTime     int64            `cbor:"11,keyasint,omitzero"`
 	SalvageCount int              `cbor:"12,keyasint,omitzero"`
 	HasHeldFiles bool             `cbor:"120,keyasint,omitzero"`
+	MinHeldEpoch manifest.Epoch   `cbor:"125,keyasint,omitzero"`
 
 	// The answer to the appends of Epoch.
 	Epoch          manifest.Epoch `cbor:"13,keyasint,omitzero"`

@@ -147,7 +147,8 @@ func (g *Group) startRead(id uint64, read *Read) {
 	}
 	l.readIndexRound++
 	l.requestReports()
-	reply := Reply{Position: g.manifest.Head.Position, Version: g.manifest.Version, MayLackRows: g.mayLackRows()}
+	reply := Reply{Position: g.manifest.Head.Position, Version: g.manifest.Version}
+	g.addCompleteness(&reply)
 	if read.ListsDetachedRows {
 		reply.DetachedRows = g.manifest.GetDetachedRows()
 	}
@@ -184,19 +185,13 @@ func (g *Group) replyToReads() {
 	l := g.leadership
 	confirmedReadIndexRound := l.getConfirmedReadIndexRound(g.config.Replica, l.proposals.checkedRound)
 	for p := &l.proposals; len(p.reads) > 0 && p.reads[0].readIndexRound <= confirmedReadIndexRound; p.reads = p.reads[1:] {
-		p.reads[0].reply.MayLackRows = g.mayLackRowsAt(p.reads[0])
-		g.reply(p.reads[0].id, p.reads[0].reply)
+		g.reply(p.reads[0].id, g.getConfirmedReply(p.reads[0]))
 	}
 	if g.isRegistryUnreachable() && !g.hasVerifiedFollowers() {
 		for p := &l.proposals; len(p.reads) > 0 && g.isConfirmedByFollower(p.reads[0]); p.reads = p.reads[1:] {
 			g.refuseRead(p.reads[0])
 		}
 	}
-}
-
-// mayLackRowsAt judges read by the reports that have confirmed it. A salvage that has ended since its start can have written after its position.
-func (g *Group) mayLackRowsAt(read readWaiter) bool {
-	return g.mayLackRows() || read.reply.MayLackRows && read.reply.Position != g.manifest.Head.Position
 }
 
 // isConfirmedByFollower reports whether read lacks at most the confirmation of the registry.
@@ -209,7 +204,9 @@ func (g *Group) isConfirmedByFollower(read readWaiter) bool {
 func (g *Group) refuseRead(read readWaiter) {
 	refusal := refuse(errcode.TooFewLiveReplicas, "neither both followers, nor one and the coordination service, confirmed the leader's position")
 	if g.isConfirmedByFollower(read) {
-		refusal.Position, refusal.NeedsRegistryCheck, refusal.MayLackRows = read.reply.Position, true, g.mayLackRowsAt(read)
+		reply := g.getConfirmedReply(read)
+		refusal.Position, refusal.NeedsRegistryCheck = reply.Position, true
+		refusal.MayLackRows, refusal.Salvage, refusal.LacksRebuiltRows = reply.MayLackRows, reply.Salvage, reply.LacksRebuiltRows
 	}
 	g.reply(read.id, refusal)
 }

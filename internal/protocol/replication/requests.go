@@ -130,6 +130,10 @@ type Reply struct {
 	NeedsRegistryCheck bool `cbor:"57,keyasint,omitempty"`
 	// MayLackRows accompanies the Position of a Read if a forced restore has given up rows that salvage can still return.
 	MayLackRows bool `cbor:"120,keyasint,omitempty"`
+	// Salvage, unless it is NoSalvage, says that a replica has such rows. It implies MayLackRows.
+	Salvage SalvageStage `cbor:"125,keyasint,omitempty"`
+	// LacksRebuiltRows says that those rows can be all that --from-parts has found. It implies a Salvage.
+	LacksRebuiltRows bool `cbor:"126,keyasint,omitempty"`
 }
 
 // Submit starts request. Exactly one Reply with id follows.

@@ -42,6 +42,9 @@ func NewRefusalError(table *schema.Table, offsets schema.StreamRange, refusal ma
 			refusal.Gap.From, refusal.Gap.To, table.GetQualifiedName())
 	case manifest.MisplacedRange, manifest.ReleasedRange:
 		reason = "the stream is moving to another shard"
+	case manifest.PrematureRange:
+		reason = "the stream has no offsets, and they follow its start, which is insert_stream_start or 0. " +
+			"Send the batch that begins there first, or set insert_stream_start to the offset at which the stream begins, or run SKIP STREAM to that offset"
 	case manifest.PausedRange:
 		code, reason = errcode.TableIsReadOnly, DescribePause(refusal.Pause, table)
 	case manifest.TooManyStreams:

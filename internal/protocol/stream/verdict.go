@@ -133,6 +133,8 @@ func (s Shard) findRefusal(block manifest.Block) manifest.RangeRefusal {
 	case offsets.To > placement.getWritableRange(index, consumed).To:
 		return manifest.RangeRefusal{Cause: manifest.ReleasedRange}
 	case block.IsFromFile:
+	case block.FollowsStart && len(closed) == 0 && len(placement.Segments) == 1:
+		return manifest.RangeRefusal{Cause: manifest.PrematureRange}
 	case consumed == nil && len(s.State.Consumed) >= MaxStreamCount:
 		return manifest.RangeRefusal{Cause: manifest.TooManyStreams}
 	case len(consumed) >= MaxRangeCount && len(consumed.Add(offsets.OffsetRange)) > len(consumed):

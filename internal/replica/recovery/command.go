@@ -93,7 +93,7 @@ func (c Command) checkCanDiscard(answers []replicaAnswer) error {
 		}
 		if answer.pendingCount > 0 {
 			return errcode.New(errcode.Unfinished, "nothing was discarded, because %s is still salvaging %d files: "+
-				"repeat the command once `lodestone status` shows it in sync", c.NodeNames[index], answer.pendingCount)
+				"repeat the command once `lodestone status` no longer shows it as catching up", c.NodeNames[index], answer.pendingCount)
 		}
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/protocol/stream"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -42,15 +43,22 @@ func (g *Salvager) ListHeldFiles() (names []string) {
 // CountHeldFiles returns the number of files that wait for an operator.
 func (g *Salvager) CountHeldFiles() int { return len(g.listHeldNames()) }
 
+// LoadHeldFiles tells the machine, before its first event, whether any file is held. Its first report could otherwise deny that.
+func (g *Salvager) LoadHeldFiles() {
+	g.reportedHeldFiles = replication.DescribeHeldFiles(g.ListHeldFiles())
+	g.Machine.SetHeldFiles(g.reportedHeldFiles)
+}
+
 // reportHeldFiles tells the machine whether any file is held, and returns that.
 func (g *Salvager) reportHeldFiles(ctx context.Context) (hasHeldFiles bool) {
 	g.reportMutex.Lock()
 	defer g.reportMutex.Unlock()
-	if hasHeldFiles = g.CountHeldFiles() > 0; hasHeldFiles != g.hasReportedHeldFiles {
-		g.hasReportedHeldFiles = hasHeldFiles
-		_ = g.Group.PostAndWait(context.WithoutCancel(ctx), func() { g.Machine.SetHeldFiles(hasHeldFiles) }) // An error means that the group has stopped.
+	held := replication.DescribeHeldFiles(g.ListHeldFiles())
+	if held != g.reportedHeldFiles {
+		g.reportedHeldFiles = held
+		_ = g.Group.PostAndWait(context.WithoutCancel(ctx), func() { g.Machine.SetHeldFiles(held) }) // An error means that the group has stopped.
 	}
-	return hasHeldFiles
+	return held.HasFiles
 }
 
 // ScheduleReview starts the reviews of the held files, which continue while there are any. It does not block.

@@ -19,6 +19,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/protocol/reservation"
 	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/replica/shard"
@@ -38,9 +39,9 @@ type Salvager struct {
 	// reviewWakeup has an element if the held files have changed since their last review.
 	reviewWakeup chan struct{}
 	isReviewing  atomic.Bool
-	// reportMutex orders the calls of reportHeldFiles, and guards hasReportedHeldFiles.
-	reportMutex          sync.Mutex
-	hasReportedHeldFiles bool
+	// reportMutex orders the calls of reportHeldFiles, and guards reportedHeldFiles.
+	reportMutex       sync.Mutex
+	reportedHeldFiles replication.HeldFiles
 
 	// The mutex guards the other fields.
 	lastError             error // Of the last attempt.

@@ -98,6 +98,8 @@ type GroupStatus struct {
 	InsertedRowCount    uint64 `json:"inserted_row_count"`
 	// UnresolvedSalvageCount is the number of files that salvage holds, because the table may lack their saved rows.
 	UnresolvedSalvageCount int `json:"unresolved_salvage_count"`
+	// LacksHeldInserts says that such a file can have rows that a forced restore has given up. Users then see the replica as not in sync.
+	LacksHeldInserts bool `json:"lacks_held_inserts,omitempty"`
 	// Delay is how long the replica has not been in sync.
 	Delay time.Duration `json:"delay_ns"`
 }

@@ -43,6 +43,8 @@ var implementedDefinitions = map[string]definition{
 		"The stream of which an insert is a batch. The table stores each of its offsets once."),
 	"insert_stream_from": define(uint64Type, "0", func(s *Settings) *uint64 { return &s.InsertStreamFrom }, "The first offset of the batch."),
 	"insert_stream_to":   define(uint64Type, "0", func(s *Settings) *uint64 { return &s.InsertStreamTo }, "The offset after the last of the batch."),
+	"insert_stream_start": define(uint64Type, "0", func(s *Settings) *uint64 { return &s.InsertStreamStart },
+		"The offset at which the stream begins. While it has no offsets, a batch above that is refused."),
 	"insert_stream_is_empty": define(boolType, "0", func(s *Settings) *bool { return &s.InsertStreamIsEmpty },
 		"1 states that the batch has no rows, which an insert without data has to."),
 	"insert_stream_source_end": define(uint64Type, "0", func(s *Settings) *uint64 { return &s.InsertStreamSourceEnd },

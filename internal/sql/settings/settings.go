@@ -40,6 +40,7 @@ type Settings struct {
 	InsertStreamIsEmpty                                     bool
 	InsertStream                                            string
 	InsertStreamFrom, InsertStreamTo, InsertStreamSourceEnd uint64
+	InsertStreamStart                                       uint64
 	Priority                                                int // 0 means none. Among other values, lower is more urgent.
 
 	// Queries. A limit of 0 means none, or the default of the server.

@@ -59,6 +59,7 @@ type forwardRequest struct {
 	SalvageLookupTicket *manifest.Ticket
 	Stream              schema.StreamRange `cbor:",omitzero"`
 	SourceEndOffset     uint64             `cbor:",omitzero"`
+	FollowsStart        bool               `cbor:",omitzero"`
 }
 
 type forwardedPartition struct {
@@ -227,7 +228,7 @@ func encodeForward(request *commitRequest, rows *[]byte) *forwardRequest {
 	forward := &forwardRequest{
 		TableUUID: request.Table.UUID, TableVersion: request.Table.Version, Shard: request.Shard,
 		BlockID: request.BlockID, ContentHash: request.ContentHash, AliasID: request.AliasID, Window: request.Window,
-		Keys: request.Keys, PrecedesFence: request.PrecedesFence, AssignmentHash: request.AssignmentHash, Stream: request.Stream, SourceEndOffset: request.SourceEndOffset,
+		Keys: request.Keys, PrecedesFence: request.PrecedesFence, AssignmentHash: request.AssignmentHash, Stream: request.Stream, SourceEndOffset: request.SourceEndOffset, FollowsStart: request.FollowsStart,
 		IsPositional: request.IsPositional, IsBulk: request.lane.isBulk, Priority: request.priority, SalvageLookupTicket: request.SalvageLookupTicket,
 	}
 	*rows = slices.Grow((*rows)[:0], int(request.sizeBytes)+64*len(fields))
@@ -261,7 +262,7 @@ func (s *Service) saveForward(ctx context.Context, forward *forwardRequest, rows
 			PartitionIDs: column.MapSlice(forward.Partitions, func(partition forwardedPartition) string { return partition.ID }),
 			Identity: insertid.Identity{
 				BlockID: forward.BlockID, ContentHash: forward.ContentHash, AliasID: forward.AliasID, Window: forward.Window, IsPositional: forward.IsPositional,
-				Keys: forward.Keys, PrecedesFence: forward.PrecedesFence, Stream: forward.Stream, SourceEndOffset: forward.SourceEndOffset,
+				Keys: forward.Keys, PrecedesFence: forward.PrecedesFence, Stream: forward.Stream, SourceEndOffset: forward.SourceEndOffset, FollowsStart: forward.FollowsStart,
 			},
 		},
 		sizeBytes: int64(forward.SizeBytes), lane: &s.liveLane, priority: forward.Priority, isForwarded: true,

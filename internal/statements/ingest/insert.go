@@ -32,6 +32,7 @@ type Options struct {
 	// Stream, if not zero, makes the insert a batch of a stream. It replaces Deduplicate and FallbackToken.
 	Stream          schema.StreamRange
 	SourceEndOffset uint64 // See manifest.Block.
+	FollowsStart    bool   // See manifest.Block.
 	MustBeEmpty     bool   // insert_stream_is_empty.
 	// IsFallbackTokenUnused says that no earlier attempt with the FallbackToken can have been saved.
 	IsFallbackTokenUnused bool

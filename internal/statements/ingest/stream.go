@@ -58,10 +58,12 @@ func (i *Insert) makeStreamIdentity() insertid.Identity {
 // bindStream returns target with the offsets of the insert.
 func (i *Insert) bindStream(target insertid.Identity) insertid.Identity {
 	target.BlockID, target.Stream, target.SourceEndOffset = stream.MakeBlockID(i.options.Stream), i.options.Stream, i.options.SourceEndOffset
+	// 81409328 lacks insert_stream_start, so a producer can pass it only after finalization.
+	target.FollowsStart = i.options.FollowsStart && i.service.config.FormatVersion.Get() >= clusterformat.Version5
 	return target
 }
 
-// saveStreamBatch follows a change of the columns, a move of the stream, and a concurrent batch that has not been decided.
+// saveStreamBatch follows a change of the columns, a move of the stream, and a concurrent batch that has not been decided or is the first.
 func (i *Insert) saveStreamBatch(ctx context.Context, target insertid.Identity) outcome {
 	if i.options.MustBeEmpty && i.result.RowCount > 0 { // A client that always sets it could lose the body of a retry unnoticed.
 		return outcome{err: errcode.New(errcode.BadArguments, "insert_stream_is_empty is 1, but the batch has %d rows", i.result.RowCount)}

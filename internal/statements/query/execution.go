@@ -39,6 +39,8 @@ type session struct {
 	Coordinator string
 	Admission   Admission
 	IsForWrite  bool `cbor:",omitempty"`
+	// IsArchive says that the query computes the archive of a view. A salvage waits for that, and then judges its inserts against it.
+	IsArchive bool `cbor:",omitempty"`
 }
 
 // execution is one statement on its coordinator. It implements plan.Host.
@@ -81,7 +83,7 @@ const maximumSharedTextBytes = 1 << 10
 
 func newSession(request Request) session {
 	return session{
-		FunctionVersion: schema.CurrentFunctionVersion,
+		FunctionVersion: schema.CurrentFunctionVersion, IsArchive: request.Archive != nil,
 
 		CanRestart: true, Admission: request.Admission, IsForWrite: request.IsForWrite,
 		Settings: request.Settings, Database: cmp.Or(request.Database, "default"), User: request.User, IsAdmin: request.IsAdmin,
@@ -156,7 +158,7 @@ func (x *execution) markResult(status fragmentStatus) error {
 	defer x.mutex.Unlock()
 	if x.isHeaderSent.Load() && !x.isStale && !x.mayLackRows {
 		return errcode.New(errcode.AllReplicasAreStale, "a shard can lack rows since a forced restore, but the result has begun and is not marked stale; "+
-			"follow `lodestone status`, or read the present rows with select_sequential_consistency = 1")
+			"follow `lodestone status`")
 	}
 	x.mayLackRows = true
 	return nil

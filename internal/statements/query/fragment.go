@@ -68,6 +68,8 @@ func (f *fragment) getReadOptions() part.ReadOptions {
 	}
 	if f.ExpectedState != nil { // A match needs no confirmation. The fallback lets a replica that is behind catch up.
 		options.MaximumIndex, options.AllowStale = f.ExpectedState.Index, !f.IsFallback
+	} else if !f.Session.IsArchive {
+		options.RequiresSalvagedRows, options.RequiresRebuiltRows = staleReads == settings.StaleReadsNever, true
 	}
 	return options
 }

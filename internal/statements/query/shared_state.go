@@ -161,7 +161,7 @@ func (r *fragmentRun) recordState(snapshot *part.Snapshot) error {
 	}
 	r.state.Store(actual)
 	r.isStale.Store(snapshot.Stale && expected == nil) // The earlier read has reported the staleness of this state.
-	// A read that forbids stale data has every row of the history that the operator has chosen. It would otherwise fail until the salvage.
+	// A read that forbids stale data waits for salvage. It lacks only what an operator has given up, on disks that have not returned.
 	r.mayLackRows.Store(snapshot.MayLackRows && r.fragment.Session.Settings.GetStaleReads() != settings.StaleReadsNever)
 	return nil
 }

@@ -125,6 +125,8 @@ type ReadOptions struct {
 	IncludeDetached           bool   // Also return the parts of detached partitions.
 	SelectsRejected           bool   // Return the rejected inserts of the insert queue, in place of the rows of the table.
 	MinimumVersion            uint64 // Lowest acceptable schema.Table.Version.
+	RequiresSalvagedRows      bool   // Refuse a confirmed snapshot while salvage has rows of the shard, pending or held.
+	RequiresRebuiltRows       bool   // Refuse it only while those can be all rows that --from-parts has found.
 	// MaximumIndex, if not 0, omits each file with rows of a later log entry. A merged file can also have earlier rows,
 	// so the caller must check Snapshot.RowDigest.
 	MaximumIndex uint64

@@ -25,7 +25,7 @@ func getMinimumFreeBytes(totalBytes uint64) uint64 {
 	return min(10<<30, max(totalBytes/10, min(totalBytes/3, 1<<30)))
 }
 
-var stateOrder = []string{StateInSync, StateCatchingUp, StateDraining, StateRecovering, StateReadOnly, StateUnreachable}
+var stateOrder = []string{StateInSync, StateIncomplete, StateCatchingUp, StateDraining, StateRecovering, StateReadOnly, StateUnreachable}
 
 // observation is the input of evaluateCluster.
 type observation struct {
@@ -249,6 +249,8 @@ func getReplicaState(group shard.GroupStatus) string {
 		return StateRecovering
 	case group.IsReadOnly:
 		return StateReadOnly
+	case group.IsInSync && group.LacksHeldInserts:
+		return StateIncomplete
 	case group.IsInSync:
 		return StateInSync
 	}
@@ -421,7 +423,7 @@ func (e *evaluator) evaluateWritableGroup(location Problem, replicas []shard.Gro
 		}
 		if replica.SalvageError != "" {
 			addProblem(Degraded, replica.Node, "salvage has failed: "+replica.SalvageError, "It is tried again. If this lasts, remove the cause.")
-		} else if state := getReplicaState(replica); state != StateInSync {
+		} else if state := getReplicaState(replica); state != StateInSync && state != StateIncomplete {
 			description := fmt.Sprintf("%s: %s (%d MiB) to fetch, out of sync for %.0f s",
 				state, english.Plural(replica.MissingPartCount, "part", ""), replica.MissingBytes>>20, replica.Delay.Seconds())
 			if replica.Reason != "" {

@@ -27,6 +27,7 @@ func (h *Health) lowerTo(other Health) {
 // The values of NodeStatus.State, from best to worst.
 const (
 	StateInSync      = "in sync"
+	StateIncomplete  = "incomplete" // It has the log and its parts, but holds inserts that can have been saved.
 	StateCatchingUp  = "catching up"
 	StateDraining    = "draining"
 	StateRecovering  = "recovering"

@@ -29,11 +29,12 @@ type Identity struct {
 	ChosenShard int             // If not 0, it replaces RoutingID.
 	Keys        schema.InsertKeys
 	TokenID     schema.BlockID // See manifest.Block.
-	// IsTokenLookup, IsPositional, Stream and SourceEndOffset are those of manifest.Block.
+	// IsTokenLookup, IsPositional, Stream, SourceEndOffset and FollowsStart are those of manifest.Block.
 	IsTokenLookup   bool
 	IsPositional    bool
 	Stream          schema.StreamRange
 	SourceEndOffset uint64
+	FollowsStart    bool
 	// PrecedesFence says that only an insert from before the shard's fence can have this identity. See window.IsFenceInWindow.
 	PrecedesFence bool
 	// IsDerived says that the hashes are those of an insert into a Null table, and the rows those of a view.
@@ -78,7 +79,7 @@ func (r *Request) GetBlock() shard.Block {
 		ContentHash: cmp.Or(schema.ContentHash(r.AliasID), r.ContentHash), HasAlias: r.AliasID != schema.BlockID{}, Generation: r.Generation,
 		PartitionCount: uint32(len(r.PartitionIDs)), PartitionSetHash: cmp.Or(r.AssignmentHash, manifest.HashPartitionSet(r.PartitionIDs)),
 		HasAssignmentHash: r.AssignmentHash != 0, Keys: r.Keys, Stream: r.Stream,
-	}, StatementID: r.StatementID, TokenID: r.TokenID, IsTokenLookup: r.IsTokenLookup, SourceEndOffset: r.SourceEndOffset}
+	}, StatementID: r.StatementID, TokenID: r.TokenID, IsTokenLookup: r.IsTokenLookup, SourceEndOffset: r.SourceEndOffset, FollowsStart: r.FollowsStart}
 }
 
 // HasOutdatedLookups takes the shard.Selection.SalvageLookupTicket of the shard of r.

@@ -347,7 +347,7 @@ func findChangedStatementSetting(outer, inner *settings.Settings) string {
 	case inner.InsertFallbackToken != outer.InsertFallbackToken:
 		return "insert_fallback_token"
 	case inner.InsertStream != outer.InsertStream || inner.InsertStreamFrom != outer.InsertStreamFrom || inner.InsertStreamTo != outer.InsertStreamTo ||
-		inner.InsertStreamIsEmpty != outer.InsertStreamIsEmpty || inner.InsertStreamSourceEnd != outer.InsertStreamSourceEnd:
+		inner.InsertStreamIsEmpty != outer.InsertStreamIsEmpty || inner.InsertStreamSourceEnd != outer.InsertStreamSourceEnd || inner.InsertStreamStart != outer.InsertStreamStart:
 		return "insert_stream"
 	case inner.AsyncInsertDeduplicate != outer.AsyncInsertDeduplicate:
 		return "async_insert_deduplicate"

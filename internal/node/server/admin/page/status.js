@@ -4,7 +4,7 @@ const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 15000;
 const MAX_DETAILED_SHARD_COUNT = 6;
 const MAX_PROBLEM_COUNT = 6;
-const STATE_SYMBOLS = { "in sync": "✓", "catching up": "↓", recovering: "↻", draining: "→", "read-only": "!", unreachable: "×" };
+const STATE_SYMBOLS = { "in sync": "✓", incomplete: "?", "catching up": "↓", recovering: "↻", draining: "→", "read-only": "!", unreachable: "×" };
 
 const countFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 const formatCount = (count) => countFormat.format(count);
