@@ -19,7 +19,7 @@ import (
 
 const (
 	// Below minSelectablePartitionCount, a snapshot of all partitions costs less than a selection.
-	minSelectablePartitionCount = 256
+	minSelectablePartitionCount = 32
 	// The list is replaced once snapshots have taken a partition that it lacks for each addedPartitionCostRatio that it has.
 	addedPartitionCostRatio = 8
 )

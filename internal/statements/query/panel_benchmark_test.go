@@ -165,9 +165,11 @@ func BenchmarkDrainingShard(b *testing.B) {
 	node, queryCount := c.nodes["s2r1"], 0
 	node.executor.config.Projections = shard.projections
 	node.partitions[shard.table.UUID] = shard.partitions
-	node.setIntercept(func(_ context.Context, _ part.ReadOptions, snapshot *part.Snapshot) error {
+	node.setIntercept(func(_ context.Context, options part.ReadOptions, snapshot *part.Snapshot) error {
 		snapshot.KeyBounds = keyBounds
-		return nil
+		indexes, err := options.SelectPartitions(snapshot)
+		snapshot.Partitions, snapshot.KeyBounds = column.MapSlice(indexes, func(index int) *part.Partition { return shard.partitions[index] }), &part.KeyBoundsCache{}
+		return err
 	})
 	panels := append(slices.Repeat([]workload.Panel{workload.LivePanel}, 7), workload.DayPanel, workload.DayPanel, workload.MonthPanel)
 	for _, usesRollup := range []bool{true, false} {

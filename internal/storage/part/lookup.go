@@ -17,6 +17,9 @@ const (
 	lookupGranuleBytes = 32 << 10
 	// One of admissionInterval misses in a segment caches its granule. A granule that is read once then seldom costs an allocation.
 	admissionInterval = 4
+	// A segment of up to maximumEagerGranules, such as that of a new part, has few of them to miss. After its first miss, it
+	// caches that many granules at once.
+	maximumEagerGranules = 32
 )
 
 // GetCachedKeys is GetKeys with a result that is shared, and read-only.
@@ -57,11 +60,17 @@ func (s *Segment) LookUpGranule(granule int) *CachedGranule {
 	}
 	key := s.getGranuleKey(granule)
 	cached, isCached := findCached(key).(*CachedGranule)
-	if !isCached && s.missCount.Add(1)%admissionInterval == 0 {
+	if !isCached && s.admitGranule() {
 		const granuleBytes = 256
 		cached, _ = loadCached(key, func() (*CachedGranule, int, error) { return &CachedGranule{}, granuleBytes, nil }) // It cannot fail.
 	}
 	return cached
+}
+
+// admitGranule counts a miss, and reports whether its granule should be cached.
+func (s *Segment) admitGranule() bool {
+	missCount := int(s.missCount.Add(1))
+	return missCount%admissionInterval == 0 || len(s.granules) <= maximumEagerGranules && 1 < missCount && missCount <= 1+len(s.granules)
 }
 
 func (g *CachedGranule) findBlock(c *columnReader) column.Vector {

@@ -63,7 +63,11 @@ func (s *scanner) evaluateBound(e sql.Expression, t *column.Type) (value column.
 	if t.Nullable || !isNumber && t.Kind != column.KindDateTime && t.Kind != column.KindDate {
 		return value, false
 	}
-	if literal, isLiteral := e.(*sql.Literal); isLiteral {
+	operand := e
+	if call, isCall := e.(*sql.Function); isCall && t.Kind == column.KindDateTime && call.Name == "toDateTime" && len(call.Arguments) == 1 && call.Parameters == nil {
+		operand = call.Arguments[0] // The time macros of Grafana have this call, which keeps a number that is in range.
+	}
+	if literal, isLiteral := operand.(*sql.Literal); isLiteral {
 		number, isUnsigned := literal.Value.(uint64)
 		if isUnsigned && (isNumber || t.Kind == column.KindDateTime && number < 1<<32) {
 			return column.Int128{Low: number}, true

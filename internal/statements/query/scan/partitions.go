@@ -7,12 +7,18 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
-// filesPerWorker is the file count whose pruning outweighs the start of a goroutine.
-const filesPerWorker = 64
+const (
+	// filesPerWorker is the file count whose pruning outweighs the start of a goroutine.
+	filesPerWorker = 64
+	// maximumSelectionNodes bounds the size of a condition that SelectPartitions compiles.
+	maximumSelectionNodes = 100
+)
 
 // partitionScan is a partition of the snapshot. The scan releases it after its last task, so that a slow client
 // retains only the files that the scan can still read.
@@ -23,8 +29,23 @@ type partitionScan struct {
 	pendingTaskCount atomic.Int64
 }
 
-// SelectPartitions returns the indexes of the partitions whose key bounds do not exclude the filter of request. It uses no file.
+// SelectPartitions returns the indexes of the partitions whose key bounds do not exclude the filter of request. It uses no file, and
+// only short conditions on dates and times, so it needs no slot.
 func SelectPartitions(environment *operator.Environment, request Request) ([]int, error) {
+	request.Filter = plan.JoinConjunction(slices.DeleteFunc(plan.SplitConjunction(request.Filter), func(operand sql.Expression) bool {
+		nodeCount, isOmitted := 0, false
+		sql.Walk(operand, func(e sql.Expression) bool {
+			if identifier, isIdentifier := e.(*sql.Identifier); isIdentifier {
+				index := slices.IndexFunc(request.Columns, func(c plan.SourceColumn) bool { return c.Name == identifier.Parts[0] })
+				isConstant := index < 0 && environment.Data[identifier.Parts[0]].Kind == plan.ConstantData
+				isOmitted = isOmitted || !isConstant && (index < 0 || !request.Columns[index].Type.Kind.IsTemporal())
+			}
+			nodeCount++
+			isOmitted = isOmitted || nodeCount > maximumSelectionNodes
+			return !isOmitted
+		})
+		return isOmitted
+	}))
 	s, err := newScanner(environment, request)
 	if err != nil {
 		return nil, err
