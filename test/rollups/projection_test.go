@@ -203,3 +203,34 @@ func TestRangeThatEndsAfterAllRowsReadsOnlyStates(t *testing.T) {
 		expectResult(t, node, query, "1000")
 	}
 }
+
+func TestRepeatedQueryReusesMergedStates(t *testing.T) {
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	const measures = "count(), sum(cost), uniqHLL12(cost)"
+	runQuery(t, node, "CREATE TABLE t (day UInt8, campaign UInt32, site UInt32, cost UInt64, PROJECTION sites (SELECT day, campaign, site, "+measures+" GROUP BY ALL)) "+
+		"PARTITION BY day ORDER BY campaign")
+	compareRuns := func(isCached bool) {
+		t.Helper()
+		for _, key := range []string{"day", "site % 3", "site % 4"} {
+			for _, condition := range []string{"campaign = 1", "campaign = 2", "campaign = 1 AND site < 50000"} {
+				query := fmt.Sprintf("SELECT %s AS key, %s FROM t WHERE %s GROUP BY key ORDER BY key SETTINGS max_threads = 2, read_scope = 'replica'", key, measures, condition)
+				expected := runQuery(t, node, query+", optimize_use_projections = 0, use_query_condition_cache = 0")
+				for range 3 {
+					expectResult(t, node, query, expected)
+				}
+				if readRows := countReadRows(t, node, query); isCached && readRows > 0 {
+					t.Errorf("%s has read %d rows, expected none", query, readRows)
+				}
+			}
+		}
+	}
+	for index, statement := range []string{
+		"INSERT INTO t SELECT number % 2, number % 5, number, number % 1000 FROM numbers(140000)", "INSERT INTO t SELECT 1, number % 5, number, 7 FROM numbers(70000)",
+		"DELETE FROM t WHERE cost % 3 = 0",
+	} {
+		runQuery(t, node, statement)
+		compareRuns(false)
+		runQuery(t, node, "ALTER TABLE t MATERIALIZE PROJECTION sites SETTINGS mutations_sync = 2")
+		compareRuns(index == 0) // Later files of states can be too small for the cache, or be replaced.
+	}
+}

@@ -102,15 +102,23 @@ func (r *fragmentRun) addStates(ctx context.Context, read *projectedRead, aggreg
 	planned := &read.planned
 	request := scan.Request{Snapshot: read.States, Columns: planned.Columns, Filter: planned.Filter.Expression, Counters: &r.counters, Task: r.task}
 	request.Output = column.MapSlice(planned.Columns, func(c plan.SourceColumn) string { return c.Name })
+	steps := []plan.Step{{Compute: planned.States, Output: column.MapSlice(planned.States, func(e plan.NamedExpression) string { return e.Name })}}
+	var units *unitAggregation
+	if r.canUseUnits() && planned.States != nil {
+		units = r.describeUnits(read.States.Table, planned.Columns, nil, steps)
+		units.uncovered, request.Units = read.Uncovered, units
+	}
 	stream, err := scan.NewStream(r.environment, request)
 	if err == nil && planned.States != nil {
-		names := column.MapSlice(planned.States, func(e plan.NamedExpression) string { return e.Name })
-		stream, err = r.applySteps(r.environment, stream, []plan.Step{{Compute: planned.States, Output: names}})
+		stream, err = r.applySteps(r.environment, stream, steps)
 	} else if err == nil {
 		stream = stream.Select(nil)
 	}
 	if err != nil {
 		return err
+	}
+	if units != nil {
+		return units.addRows(ctx, stream, aggregation)
 	}
 	return stream.Run(ctx, func() operator.Consumer { return aggregation.MergeStates })
 }

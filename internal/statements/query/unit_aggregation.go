@@ -19,6 +19,7 @@ import (
 // A dashboard repeats its queries, and most parts have not changed in between. The first run of an aggregation records that it has few
 // groups. The second aggregates each scan.Unit apart and caches its states, and later runs read only the other units.
 // A moving time range divides the same large part in many runs. The states of that part are kept for each second, and serve every shorter range.
+// The files of a projection are units too: a month of minutes has far more states than its chart has points.
 
 const (
 	// The limits of an aggregation whose states are cached.
@@ -38,6 +39,8 @@ type unitAggregation struct {
 	getPlan    func() []byte
 	nextLabel  *int
 	timeColumn string // See scan.UnitHandler.
+	// uncovered is nil for a scan of rows. For one of a projection's states, it has the partitions whose files will soon be replaced.
+	uncovered *part.Snapshot
 
 	mutex      sync.Mutex // Guards the fields below while the scan runs.
 	isRepeated map[unitKey]bool
@@ -55,11 +58,16 @@ type addedUnit struct {
 // The options are constant and valid.
 var planEncoder, _ = cbor.EncOptions{TextMarshaler: cbor.TextMarshalerTextString}.EncMode()
 
-// newUnitAggregation returns nil unless the fragment can use the cache. With one thread, a query can rely on the order of the rows.
+// canUseUnits is false with one thread, because a query can then rely on the order of the rows.
+func (r *fragmentRun) canUseUnits() bool {
+	return r.fragment.Session.Settings.UsesConditionCache && r.fragment.Session.Settings.MaxThreads != 1
+}
+
+// newUnitAggregation returns nil unless the fragment can use the cache.
 func (r *fragmentRun) newUnitAggregation(snapshot *part.Snapshot) *unitAggregation {
-	steps, options := r.fragment.Steps, &r.fragment.Session.Settings
+	steps := r.fragment.Steps
 	rowSteps, aggregate := splitAggregate(steps)
-	if aggregate == nil || !options.UsesConditionCache || options.MaxThreads == 1 || snapshot.SelectInserts != nil ||
+	if aggregate == nil || !r.canUseUnits() || snapshot.SelectInserts != nil ||
 		slices.ContainsFunc(rowSteps, func(step plan.Step) bool { return step.Filter == nil && step.Compute == nil || step.CountsRows }) {
 		return nil
 	}
@@ -74,11 +82,18 @@ func (r *fragmentRun) newUnitAggregation(snapshot *part.Snapshot) *unitAggregati
 			timeColumn = source.Name
 		}
 	}
-	return &unitAggregation{run: r, table: snapshot.Table, timeColumn: timeColumn, isRepeated: map[unitKey]bool{}, getPlan: sync.OnceValue(func() []byte {
+	u := r.describeUnits(snapshot.Table, r.fragment.Source.Columns, filterOutput, steps)
+	u.timeColumn = timeColumn
+	return u
+}
+
+// describeUnits returns the handler of a scan of columns, whose output passes through steps.
+func (r *fragmentRun) describeUnits(table *schema.Table, columns []plan.SourceColumn, output []string, steps []plan.Step) *unitAggregation {
+	return &unitAggregation{run: r, table: table, isRepeated: map[unitKey]bool{}, getPlan: sync.OnceValue(func() []byte {
 		if r.environment.HasNondeterministicStep.Load() || slices.ContainsFunc(steps, r.usesData) {
 			return nil
 		}
-		encoded, err := planEncoder.Marshal([]any{r.fragment.Source.Columns, filterOutput, steps})
+		encoded, err := planEncoder.Marshal([]any{columns, output, steps})
 		if err != nil {
 			return nil
 		}
@@ -108,6 +123,9 @@ func (u *unitAggregation) GetTimeColumn() string { return u.timeColumn }
 
 // OpenUnit implements scan.UnitHandler.
 func (u *unitAggregation) OpenUnit(unit scan.Unit) (label int, isSkipped bool) {
+	if u.uncovered != nil && slices.ContainsFunc(u.uncovered.Partitions, func(p *part.Partition) bool { return p.ID == unit.PartitionID }) {
+		return 0, false
+	}
 	encodedPlan, cache := u.getPlan(), &u.run.executor.units
 	if encodedPlan == nil {
 		return 0, false
@@ -139,7 +157,7 @@ func (u *unitAggregation) OpenUnit(unit scan.Unit) (label int, isSkipped bool) {
 // BindLabel implements scan.UnitHandler.
 func (u *unitAggregation) BindLabel(label *int) { u.nextLabel = label }
 
-// addRows is total.AddRows for the rows of a scan that has u as its handler.
+// addRows adds to total the rows, or the states, of a scan that has u as its handler.
 func (u *unitAggregation) addRows(ctx context.Context, rows operator.Stream, total *operator.Aggregation) error {
 	if err := rows.Run(ctx, func() operator.Consumer { return u.newConsumer(rows.Fields, total) }); err != nil {
 		return err
@@ -177,7 +195,9 @@ func (u *unitAggregation) newConsumer(fields []column.Field, total *operator.Agg
 			if err != nil {
 				return err
 			}
-			consumers[*label] = aggregation.NewRowConsumer()
+			if consumers[*label] = aggregation.MergeStates; u.uncovered == nil {
+				consumers[*label] = aggregation.NewRowConsumer()
+			}
 		}
 		return consumers[*label](block)
 	}
@@ -190,12 +210,12 @@ func (u *unitAggregation) openAggregation(label int, fields []column.Field, tota
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	unit := &u.added[label-1]
-	if unit.aggregation == nil {
+	if unit.aggregation == nil && unit.Window == nil {
+		unit.aggregation, err = total.NewEmptyCopy()
+	} else if unit.aggregation == nil {
 		_, planned := splitAggregate(u.run.fragment.Steps)
 		step := *planned
-		if unit.Window != nil {
-			step.Keys = slices.Concat([]string{u.timeColumn}, step.Keys)
-		}
+		step.Keys = slices.Concat([]string{u.timeColumn}, step.Keys)
 		unit.aggregation, err = u.run.environment.NewAggregation(&step, fields)
 	}
 	return unit.aggregation, err

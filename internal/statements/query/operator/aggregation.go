@@ -34,6 +34,7 @@ const (
 type Aggregation struct {
 	environment  *Environment
 	step         *plan.Aggregate
+	inputFields  []column.Field
 	keyIndexes   []int
 	keyTypes     []*column.Type
 	functions    []*aggregate.Function
@@ -66,7 +67,7 @@ type Aggregation struct {
 
 // NewAggregation returns an empty aggregation of rows with the given fields.
 func (e *Environment) NewAggregation(step *plan.Aggregate, fields []column.Field) (*Aggregation, error) {
-	a := &Aggregation{environment: e, step: step, keyIndexes: findFields(fields, step.Keys)}
+	a := &Aggregation{environment: e, step: step, inputFields: fields, keyIndexes: findFields(fields, step.Keys)}
 	a.StateFields, a.resultFields = gatherByIndex(fields, a.keyIndexes), gatherByIndex(fields, a.keyIndexes)
 	a.keyTypes = listTypes(a.StateFields)
 	a.pendingLimitBytes = int(min(maximumPendingBytes, e.Memory.GetLimitBytes()/4) / partitionCount)
@@ -89,6 +90,11 @@ func (e *Environment) NewAggregation(step *plan.Aggregate, fields []column.Field
 		a.totalsFilter, err = expr.CompileFilter(step.TotalsFilter.Expression, a.resultFields, e.Options)
 	}
 	return a, err
+}
+
+// NewEmptyCopy returns the result of NewAggregation for the arguments of a.
+func (a *Aggregation) NewEmptyCopy() (*Aggregation, error) {
+	return a.environment.NewAggregation(a.step, a.inputFields)
 }
 
 // AddRows aggregates the rows of input.

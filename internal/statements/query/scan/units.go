@@ -18,8 +18,9 @@ const (
 // Unit is one large file, or the small files of a partition. Two scans of one table definition select the same rows of it if they have
 // the same Conditions, although their filters can differ in conditions that hold for all of its rows, as a moving time range does.
 type Unit struct {
-	Files      []*part.File
-	Conditions string
+	PartitionID string
+	Files       []*part.File
+	Conditions  string
 	// Window, if not nil, has the values of the handler's time column that the filter selects in addition to Conditions. It is
 	// set for a large file that a short time range divides.
 	Window *cast.Limits
@@ -44,13 +45,13 @@ func (w *worker) addFileTasks(whole task, selected []selectedRange) {
 			w.subtasks = append(w.subtasks, next)
 		case next.file.RowCount() >= minimumUnitRows:
 			window, windowConditions := w.findWindow(partition, r)
-			w.subtasks = append(w.subtasks, w.openUnit([]task{next}, window, windowConditions)...)
+			w.subtasks = append(w.subtasks, w.openUnit(partition.ID, []task{next}, window, windowConditions)...)
 		default:
 			small = append(small, next)
 		}
 	}
 	if w.smallTasks = small; len(small) > 0 {
-		w.addTasksWithCopies(whole, w.openUnit(small, nil, 0))
+		w.addTasksWithCopies(whole, w.openUnit(partition.ID, small, nil, 0))
 	}
 }
 
@@ -75,8 +76,8 @@ func (w *worker) findWindow(partition *part.Partition, file selectedRange) (wind
 }
 
 // openUnit returns tasks with their label, or nil if Request.Units skips them.
-func (w *worker) openUnit(tasks []task, window *cast.Limits, windowConditions conditionSet) []task {
-	unit, undecided, rowCount := Unit{Files: make([]*part.File, len(tasks)), Window: window}, conditionSet(0), uint64(0)
+func (w *worker) openUnit(partitionID string, tasks []task, window *cast.Limits, windowConditions conditionSet) []task {
+	unit, undecided, rowCount := Unit{PartitionID: partitionID, Files: make([]*part.File, len(tasks)), Window: window}, conditionSet(0), uint64(0)
 	for index, t := range tasks {
 		unit.Files[index], undecided, rowCount = t.file, undecided|t.undecided, rowCount+t.file.RowCount()
 	}
