@@ -130,7 +130,7 @@ The first two pairs waited for under 0.3 s, and their sums have a ratio of 3.1. 
 
 | Work | Cost |
 | --- | --- |
-| A snapshot, and pruning by the key | A reference count and one vector element for each partition. A key that is no hour, day or month needs one analysis for each. |
+| A snapshot, and pruning by the key | A reference count and one vector element for each partition, [unless a filter selects few](fragments.md#snapshots-of-many-partitions). A key that is no hour, day or month needs one analysis for each. |
 | A checkpoint | Every part, once the log has grown by as many bytes |
 | An epoch start, `SYSTEM SYNC REPLICA`, `system.parts` without a partition | Every part |
 | The TTL check, every 10 s | Every partition |
