@@ -24,6 +24,10 @@ const maxSharedBufferRows, sharedBufferBytes = 1000, 1 << 20
 // minInlinePartCount keeps inline parts out of the partitions of ordinary inserts, whose wide merges one such source would slow down.
 const minInlinePartCount = 16
 
+// minPrefixedSourceBytes is the size of the values from which a part is sent during its build. A shorter build would end before the
+// replica has accepted the prefix.
+const minPrefixedSourceBytes = 6 << 20
+
 var partBuffers = bufferstack.Stack[[]byte]{IdleTimeout: 5 * time.Second}
 
 // partSource is the rows of one part, grouped by insert.
@@ -31,6 +35,13 @@ type partSource struct {
 	identity part.Identity
 	blocks   []*column.Block
 	result   shard.Part
+}
+
+func (s *partSource) countBytes() (sizeBytes int) {
+	for _, block := range s.blocks {
+		sizeBytes += block.SizeBytes()
+	}
+	return sizeBytes
 }
 
 // buildParts builds one part for each partition of the selected rows. ctx is that of shard.InsertRequest.Build.
@@ -62,11 +73,11 @@ func (s *Service) buildParts(ctx context.Context, requests []*commitRequest, sel
 	}
 	builder := part.AcquireBuilder() // It is not reused after a failure, which can be a panic.
 	builder.AllowsInline = len(sources) >= minInlinePartCount && s.config.FormatVersion.Get() >= clusterformat.Version4
-	if len(sources) > 0 && s.config.FormatVersion.Get() >= clusterformat.Version5 {
-		builder.SetPrefixReporter(shard.GetPrefixReporter(ctx))
-	}
 	for _, id := range slices.Sorted(maps.Keys(sources)) {
 		source, start := sources[id], 0
+		if len(parts) == 0 && source.countBytes() >= minPrefixedSourceBytes && s.config.FormatVersion.Get() >= clusterformat.Version5 {
+			builder.SetPrefixReporter(shard.GetPrefixReporter(ctx))
+		}
 		if last := len(buffers) - 1; last >= 0 && source.result.RowCount <= maxSharedBufferRows && len(*buffers[last]) < sharedBufferBytes {
 			start = len(*buffers[last])
 		} else {
