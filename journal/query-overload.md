@@ -36,6 +36,15 @@ These are single runs on a machine with a load average of about 80 on 32 cores.
 | Only the class `bulk` lowered the share. | A slow drain of 4 shards had almost no slot time in `bulk`, and up to a quarter in `live`. | Three tenths of `live` count. The gain was not measured. |
 | Redirects followed the speed of merges alone. | One replica of three had an empty queue, but refused queries for the others' thresholds. | Replicas with a queue compare their delays. The gain was not measured. |
 
+The first version also ran on 120 two-core machines, with raw rows, 10 queries a second, and 1,000 a second for 25 s. The drain kept 87% of its rate, live inserts had a p99 of 0.67 s, and no leader changed. But:
+
+| Observed | Cause, from the nodes' metrics | Change |
+| --- | --- | --- |
+| 1,104 admitted queries exceeded their client's 15 s, and refusals lasted for 33 s after the burst. | The onset put up to 480 fragments in a queue that started 13 a second. The timer was only 2 ms late, and slow machines were not the cause. | The eviction above |
+| At 10 a second, one node started 8 fragments a second and another 1. | Redirects by speed. A fragment held a slot for 35 to 70 ms, so 8 are the whole budget. | The comparison of queues above |
+| The dashboard's own 2 queries a second had a p99 of 50 s. | They were refused like the flood, and retried. | Rare shapes get a higher priority. |
+| Afterwards long queries held 1.5 of 2 slots on the median node, and `bulk` fell from 0.43 to 0.23. | The budget counted only the first 100 ms, and the queue was empty. | A second bucket limits their weight and slots. |
+
 24 nodes on 3 cores each believe that they have two, and their slots are nearly idle while the kernel's run queue grows. The lateness of a timer shows that, and is charged to each query that has company.
 A single client pays nothing, because otherwise a busy machine would limit it to 20 queries a second.
 
@@ -58,7 +67,7 @@ A single client pays nothing, because otherwise a busy machine would limit it to
 
 ## Limits
 
-- The priority is random. A flood from one user refuses the queries of all, and a dashboard loses some of its panels.
+- A flood whose queries all differ in shape refuses those of every user alike.
 - An admitted query waits for 1 to 3 s under overload. Queries of a second each wait far longer, and hold up short ones.
 - The costs of messages are constants, not measurements.
 - The first second of a flood is admitted as a burst. On 24 nodes that share 3 cores, a step to 16 times the capacity delayed some inserts by 5.8 s.

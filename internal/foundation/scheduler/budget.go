@@ -20,9 +20,12 @@ const (
 	backfillPeriod = 2 * time.Second
 	// burstTimePerSlot is the capacity of the bucket.
 	burstTimePerSlot = time.Second
-	// maxCostPerSlot bounds the cost of one query, so that a long one does not delay the start of others. The weights govern the rest.
+	// maxCostPerSlot bounds the cost of one query, so that a long one does not delay the start of others.
 	maxCostPerSlot = 50 * time.Millisecond
-	// Cores that other threads or processes saturate show as a late timer. Each query then also pays for wakeupsPerQuery times the
+	// A second bucket, with totalFactor times the rate and the capacity, counts the whole cost. While it is empty, long queries have a low
+	// weight and few slots. The factor spares the dashboards that run beside every backfill.
+	totalFactor = 2
+	// Cores that other threads or processes saturate show as a late timer. Each query then pays at least for wakeupsPerQuery times the
 	// lateness above toleratedWakeupDelay, as if it held a slot for that long. With fewer than wakeupQueryCount other queries it pays
 	// less, because so few cannot be the cause.
 	wakeupQueryCount                      = 4
@@ -39,6 +42,7 @@ type budget struct {
 	updateTime   time.Time
 	share        float64
 	debt         time.Duration // The tokens that the bucket lacks.
+	totalDebt    time.Duration // The same for the second bucket.
 	backfillTime time.Duration // Slot time of inserts, which decays with backfillPeriod.
 	meanCost     time.Duration // Of a query.
 	wakeupDelay  time.Duration // A moving average.
@@ -51,7 +55,8 @@ func (b *budget) refill(now time.Time) {
 		return
 	}
 	b.updateTime, elapsed = now, min(elapsed.Abs(), time.Hour)
-	b.debt = max(b.debt-time.Duration(float64(elapsed)*b.share*float64(b.slotCount)), 0)
+	tokens := time.Duration(float64(elapsed) * b.share * float64(b.slotCount))
+	b.debt, b.totalDebt = max(b.debt-tokens, 0), max(b.totalDebt-totalFactor*tokens, 0)
 	b.backfillTime = time.Duration(float64(b.backfillTime) * math.Exp(-elapsed.Seconds()/backfillPeriod.Seconds()))
 	b.share = idleQueryShare
 	if load := b.backfillTime.Seconds() / backfillPeriod.Seconds() / float64(b.slotCount); load >= minBackfillLoad {
@@ -61,16 +66,24 @@ func (b *budget) refill(now time.Time) {
 
 func (b *budget) isExhausted() bool { return b.debt > burstTimePerSlot*time.Duration(b.slotCount) }
 
-// prepay charges the mean cost at the start. Otherwise all waiting queries would start before the first had used a slot.
-func (b *budget) prepay(query *queryState, otherCount int) {
-	query.prepaidCost = b.meanCost
-	b.debt += b.meanCost
-	wakeupTime := wakeupsPerQuery * max(b.wakeupDelay-toleratedWakeupDelay, 0) * time.Duration(min(otherCount, wakeupQueryCount)) / wakeupQueryCount
-	b.charge(query, time.Duration(b.share*float64(wakeupTime)))
+// areLongQueriesLimited reports whether the work above maxCostPerSlot has lasted too long beside inserts.
+func (b *budget) areLongQueriesLimited() bool {
+	return b.share < 1 && b.totalDebt > totalFactor*burstTimePerSlot*time.Duration(b.slotCount)
 }
 
-func (b *budget) charge(query *queryState, cost time.Duration) {
-	cost = min(cost, max(time.Duration(max(b.share, 1)*float64(maxCostPerSlot)*float64(b.slotCount))-query.cost, 0))
+// prepay charges the mean cost at the start. Otherwise all waiting queries would start before the first had used a slot.
+func (b *budget) prepay(query *queryState, otherCount int) {
+	wakeupTime := wakeupsPerQuery * max(b.wakeupDelay-toleratedWakeupDelay, 0) * time.Duration(min(otherCount, wakeupQueryCount)) / wakeupQueryCount
+	query.prepaidCost, query.wakeupCost = b.meanCost, time.Duration(b.share*float64(wakeupTime))
+	b.debt += b.meanCost
+	b.charge(query, 0)
+}
+
+func (b *budget) charge(query *queryState, cpuTime time.Duration) {
+	query.cpuTime += cpuTime
+	b.totalDebt = min(b.totalDebt+cpuTime, (totalFactor+1)*burstTimePerSlot*time.Duration(b.slotCount))
+	maxCost := time.Duration(max(b.share, 1) * float64(maxCostPerSlot) * float64(b.slotCount))
+	cost := max(min(max(query.cpuTime, query.wakeupCost), maxCost)-query.cost, 0)
 	paid := min(cost, query.prepaidCost)
 	query.cost, query.prepaidCost, b.debt = query.cost+cost, query.prepaidCost-paid, b.debt+cost-paid
 }

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -52,8 +53,16 @@ func (s *Scheduler) getWeight(class Class) time.Duration {
 	if class == Merge && len(s.partCounts) > 0 {
 		return min(weights[Merge]*time.Duration(1+s.partCounts[len(s.partCounts)-1]/partsPerWeightStep), weights[Live])
 	}
-	if class == LongQuery && len(s.queries.waiting) > 0 { // The budget does not cover a long query, so its weight leaves it the same share.
+	if class == LongQuery && (len(s.queries.waiting) > 0 || s.budget.areLongQueriesLimited()) {
 		return max(time.Duration(float64(weights[Bulk]+s.getWeight(Merge))*backfillQueryShare/(1-backfillQueryShare)), 1)
 	}
 	return weights[class]
+}
+
+// getSlotLimit returns the slots that class can hold even if the others are idle. Inserts also need CPU time outside the slots.
+func (s *Scheduler) getSlotLimit(class Class) int {
+	if class == LongQuery && s.budget.areLongQueriesLimited() {
+		return int(math.Ceil(s.budget.share * float64(s.slotCount)))
+	}
+	return s.slotCount
 }

@@ -20,6 +20,8 @@ const (
 	burstCount, burstPeriod, burstInterval = 256, time.Second, 2 * time.Second
 	// The threshold rises by 1 for each responseTime of further delay, and for no fewer than minResponseCount queries.
 	responseTime, minResponseCount = 400 * time.Millisecond, 4
+	// An arrival stands for at most maxArrivalWeight queries, so that a few high priorities do not turn a burst into a flood.
+	maxArrivalWeight = 16
 	// maxThreshold admits one query in 3,000.
 	maxThreshold = 8
 )
@@ -42,7 +44,7 @@ func (d *overloadDetector) recordArrival(now time.Time, waitingCount int) {
 	if waitingCount == 0 {
 		d.intervalStartTime, d.hasQueue = now, false
 	} else if d.hasExcess {
-		d.offeredCount += math.Exp(d.threshold)
+		d.offeredCount += min(math.Exp(d.threshold), maxArrivalWeight)
 	}
 }
 

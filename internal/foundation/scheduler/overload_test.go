@@ -204,3 +204,18 @@ func TestFloodOfLongQueriesLeavesSlotsToIngestAndDDL(t *testing.T) {
 		}
 	})
 }
+
+func TestLongQueriesYieldSlotsOnlyToInserts(t *testing.T) {
+	for hasBackfill, expectedSlots := range map[bool]float64{false: simulatedSlotCount, true: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startSimulation(t, 1, 0, hasBackfill).nodes[0]
+			startLongQueries(t, s, 3, 0)
+			time.Sleep(10 * time.Second)
+			startTime := s.GetLoad(LongQuery).UsedTime
+			time.Sleep(10 * time.Second)
+			if actual := (s.GetLoad(LongQuery).UsedTime - startTime).Seconds() / 10; math.Abs(actual-expectedSlots) > 0.1 {
+				t.Errorf("long queries have held %.2f slots with hasBackfill = %t, expected %v", actual, hasBackfill, expectedSlots)
+			}
+		})
+	}
+}

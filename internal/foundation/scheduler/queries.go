@@ -44,8 +44,8 @@ type queryState struct {
 	priority                    float64
 	dequeued                    chan struct{} // Closed at the start, or after isEvicted is set.
 	isEvicted                   bool
-	// cost is what the budget has been charged, apart from prepaidCost.
-	cost, prepaidCost time.Duration
+	// cost is what the budget has been charged, apart from prepaidCost. It follows the greater of cpuTime and wakeupCost.
+	cost, prepaidCost, cpuTime, wakeupCost time.Duration
 }
 
 // NewQuery returns the task of all work of this node for one query, which reached its coordinator at arrivalTime. Older queries

@@ -103,7 +103,8 @@ func (s *Scheduler) dispatch(now time.Time) {
 	heldCount, hasWaiters := 0, len(s.queries.waiting) > 0 || now.Sub(s.queries.lastStartTime).Abs() < samplingPeriod
 	for _, class := range s.rankClasses() {
 		state := &s.classes[class]
-		for heldCount += heldCounts[class]; heldCount < s.slotCount && len(state.waiters) > 0; heldCount++ {
+		limit := min(heldCount+s.getSlotLimit(class), s.slotCount)
+		for heldCount += heldCounts[class]; heldCount < limit && len(state.waiters) > 0; heldCount++ {
 			w := state.waiters[0]
 			state.waiters = slices.Delete(state.waiters, 0, 1)
 			w.task.waitingCount--

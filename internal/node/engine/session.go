@@ -54,7 +54,7 @@ func (e *Engine) ParseQuery(ctx context.Context, session *Session, text string) 
 		return err
 	}
 	if len(text) > maxUnadmittedQueryBytes {
-		session.admission, err = e.executor.AdmitAndParse(ctx, parse)
+		session.admission, err = e.executor.AdmitAndParse(ctx, session.User.Name, text, parse)
 	} else {
 		err = parse()
 	}

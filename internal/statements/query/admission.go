@@ -72,10 +72,6 @@ type Admission struct {
 	isAdmitted  bool
 }
 
-func drawAdmission() Admission {
-	return Admission{Priority: rand.ExpFloat64(), arrivalTime: time.Now()}
-}
-
 // thresholdExchange is safe for concurrent use.
 type thresholdExchange struct {
 	mutex sync.Mutex
@@ -135,8 +131,8 @@ func (e *Executor) admit(admission *Admission, stage string) error {
 
 // AdmitAndParse is for a query whose text is too long to be parsed before its admission. It calls parse in a slot, unless it refuses the
 // query. The Request must have the result.
-func (e *Executor) AdmitAndParse(ctx context.Context, parse func() error) (admission Admission, err error) {
-	admission = drawAdmission()
+func (e *Executor) AdmitAndParse(ctx context.Context, userName, text string, parse func() error) (admission Admission, err error) {
+	admission = e.drawAdmission(userName, text)
 	if err := e.admit(&admission, "parse"); err != nil {
 		return Admission{}, err
 	}

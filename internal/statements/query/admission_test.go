@@ -3,6 +3,9 @@ package query
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -75,7 +78,7 @@ func TestCoordinatorRefusesBeforeFanOut(t *testing.T) {
 	node.executor.thresholds.highest, node.executor.thresholds.receiveTime = announcement{NodeName: "s9r1", Threshold: 1000}, time.Now().Add(time.Hour)
 	_, _, err := node.runFormatted(countQuery, "TSV")
 	checkError(t, err, errcode.TooManySimultaneousQueries, "query refused")
-	_, parseError := node.executor.AdmitAndParse(t.Context(), func() error { return errors.New("parsed") })
+	_, parseError := node.executor.AdmitAndParse(t.Context(), "", "", func() error { return errors.New("parsed") })
 	if !errcode.IsRetryable(err) || !errors.Is(parseError, scheduler.ErrOverloaded) || snapshotCount.Load() != 0 {
 		t.Errorf("errors %v and %v after %d snapshots, expected retryable refusals without any", err, parseError, snapshotCount.Load())
 	}
@@ -156,6 +159,28 @@ func TestRetriesAndHedgesShareBudget(t *testing.T) {
 		earnedCount := countHedges()
 		if time.Sleep(time.Hour); exhaustedCount != 0 || earnedCount != 10 || countHedges() != maximumRetryTokens {
 			t.Errorf("%d and %d hedges, expected 0, 10 and then a full bucket", exhaustedCount, earnedCount)
+		}
+	})
+}
+
+func TestRareShapeHasHigherPriority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var shapes shapeCounter
+		formatQuery := func(index int) string {
+			return fmt.Sprintf("SELECT 1 FROM t WHERE name = 'n%c' AND id IN (%s%d)", 'a'+index%26, strings.Repeat("7, ", index), index)
+		}
+		for index := range 100 {
+			if bonus := shapes.count("panel", formatQuery(index)); bonus != 0 {
+				t.Fatalf("bonus %v for the most frequent shape, expected 0", bonus)
+			}
+		}
+		for userName, text := range map[string]string{"panel": countQuery, "billing": formatQuery(0)} {
+			if bonus := shapes.count(userName, text); math.Abs(bonus-math.Log(100)) > 0.01 {
+				t.Errorf("bonus %v for %q of %s, expected that of a hundredth of the rate", bonus, text, userName)
+			}
+		}
+		if time.Sleep(time.Hour); shapes.count("panel", countQuery) != 0 {
+			t.Error("a bonus has outlasted the flood")
 		}
 	})
 }

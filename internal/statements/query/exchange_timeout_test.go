@@ -2,6 +2,8 @@ package query
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -169,4 +172,43 @@ func TestHolderWithStuckDiskReportsNoProgress(t *testing.T) {
 	if earlier, later := started.getStatus(), started.getStatus(); stuckCount == 0 || earlier == later {
 		t.Errorf("the status stood still in %d writes, and is %v and %v after them; expected progress only then", stuckCount, earlier, later)
 	}
+}
+
+// The coordinator neither sends the data of its fragment nor reads the result.
+func TestFrozenCoordinatorEndsFragment(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	replica, results := c.nodes["s1r2"].executor, make(chan error, 1)
+	replica.timing.progressTimeout, replica.timing.sendTimeout = 20*time.Millisecond, 20*time.Millisecond
+	replica.config.RunFragment = func(ctx context.Context, _ Fragment, run func(context.Context) error) error {
+		err := run(ctx)
+		results <- err
+		return err
+	}
+	source := plan.Source{Virtual: &sql.TableName{Database: "system", Name: "endless"}, Columns: []plan.SourceColumn{{Field: endlessTable.Fields[0], TableName: "text"}}}
+	replica.config.Tables = endlessTables{}
+	for _, data := range [][]dataHeader{{{Name: "set", Block: blockHeader{RowCount: 1, SizeBytes: 100}}}, nil} {
+		stream, err := fragmentMethod.Open(t.Context(), c.network.Clients["s1r1"], "s1r2", &fragment{Source: source, Data: data, BlockBytes: maximumBlockBytes})
+		require.NoError(t, err)
+		require.NoError(t, stream.Flush())
+		if err := waitForResult(t, results, "the fragment"); !errors.Is(err, peer.ErrTransport) {
+			t.Errorf("error %v with the data %v, expected that of a broken stream", err, data)
+		}
+		_ = stream.Close()
+	}
+}
+
+// endlessTables resolves every name to endlessTable.
+type endlessTables struct{ Tables }
+
+func (endlessTables) FindVirtualTable(string, string) *VirtualTable { return endlessTable }
+
+var endlessTable = &VirtualTable{
+	Fields: []column.Field{{Name: "text", Type: column.String}},
+	Read: func(_ context.Context, _ VirtualRead, emit func(*column.Block) error) (err error) {
+		for err == nil {
+			err = emit(&column.Block{RowCount: 1, Vectors: []column.Vector{column.NewStrings(strings.Repeat("x", 1<<16))}})
+		}
+		return err
+	},
 }

@@ -142,6 +142,7 @@ type Executor struct {
 	scheduler         *scheduler.Scheduler
 	thresholds        thresholdExchange
 	replicaQueues     replicaQueues
+	shapes            shapeCounter
 	retries           retryBudget
 	leases            leaseTable
 	dictionaries      dictionaryCache

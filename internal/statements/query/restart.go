@@ -25,9 +25,10 @@ const (
 
 // runWithRestarts calls run with a new execution until it succeeds or cannot be repeated. It returns the last execution.
 func (e *Executor) runWithRestarts(ctx context.Context, request Request, run func(context.Context, *execution) error) (*execution, error) {
-	if request.Admission == (Admission{}) {
-		request.Admission = drawAdmission()
-		request.Admission.isAdmitted = request.IsForWrite
+	if request.IsForWrite {
+		request.Admission = Admission{arrivalTime: time.Now(), isAdmitted: true}
+	} else if request.Admission == (Admission{}) {
+		request.Admission = e.drawAdmission(request.User, request.QueryText)
 	}
 	s, queue := newSession(request), queueState{}
 	s.Coordinator = e.node.Name

@@ -38,12 +38,14 @@ type timing struct {
 	leaseTimeout time.Duration
 	// admissionTimeout bounds the wait for memory, for example behind a client that has stopped reading.
 	admissionTimeout time.Duration
+	// sendTimeout bounds a replica's wait for its coordinator to read, which can wait for its client and for other shards in turn.
+	sendTimeout time.Duration
 }
 
 var defaultTiming = timing{
 	heartbeatInterval: 100 * time.Millisecond, unresponsiveDelay: 400 * time.Millisecond, stallDelay: time.Second,
 	heartbeatTimeout: 5 * time.Second, fallbackDelay: 5 * time.Second, progressTimeout: 30 * time.Second, suspicionPeriod: 5 * time.Second,
-	leaseTimeout: 30 * time.Second, admissionTimeout: 10 * time.Minute,
+	leaseTimeout: 30 * time.Second, admissionTimeout: 10 * time.Minute, sendTimeout: 30 * time.Minute,
 }
 
 // queueDelayPerTarget is the time for which the handshake and the messages of one target can delay those of the others.

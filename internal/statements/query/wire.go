@@ -132,6 +132,10 @@ func (r *reporter) sendLocked(message report, data []byte) error {
 	if message.Status.IsStarted {
 		message.Queue = r.run.queueReport.Swap(nil)
 	}
+	return runWithTimeout(r.stream, r.run.executor.timing.sendTimeout, func() error { return r.write(message, data) })
+}
+
+func (r *reporter) write(message report, data []byte) error {
 	if err := r.stream.Send(message); err != nil {
 		return err
 	}
@@ -297,7 +301,7 @@ func (r *reporter) receiveData(ctx context.Context) error {
 			return err
 		}
 		r.run.task.AddOverhead(time.Duration(header.Block.SizeBytes) * byteOverhead)
-		encoded, err := receiveBlock(r.stream, header.Block, func() { r.run.counters.Steps.Add(1) })
+		encoded, err := r.receiveDataBlock(header.Block)
 		if err != nil {
 			return err
 		}
@@ -307,4 +311,18 @@ func (r *reporter) receiveData(ctx context.Context) error {
 		environment.AddData(header.Name, data)
 	}
 	return nil
+}
+
+// receiveDataBlock breaks the stream if the coordinator sends nothing for progressTimeout.
+func (r *reporter) receiveDataBlock(header blockHeader) (encodedBlock, error) {
+	stalled, interrupt := context.WithCancel(context.Background())
+	defer interrupt()
+	timeout := r.run.executor.timing.progressTimeout
+	timer := time.AfterFunc(timeout, interrupt)
+	defer timer.Stop()
+	defer r.stream.InterruptOnCancel(stalled)()
+	return receiveBlock(r.stream, header, func() {
+		r.run.counters.Steps.Add(1)
+		timer.Reset(timeout)
+	})
 }
