@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
@@ -34,13 +35,8 @@ func markDivergentMembers(members []MemberStatus, readRevision func(index int) i
 	return earlierRevision
 }
 
-// readRevision returns the revision of a linearizable read from endpoint, or 0 if the read fails.
-func readRevision(ctx context.Context, client *clientv3.Client, endpoint, key string) int64 {
-	connection, err := client.Dial(endpoint)
-	if err != nil {
-		return 0
-	}
-	defer connection.Close()
+// readRevision returns the revision of a linearizable read on connection, or 0 if the read fails.
+func readRevision(ctx context.Context, connection *grpc.ClientConn, key string) int64 {
 	response, _ := etcdserverpb.NewKVClient(connection).Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(key)})
 	return response.GetHeader().GetRevision()
 }
@@ -67,14 +63,14 @@ type hashComparison struct {
 	hashes    []*clientv3.HashKVResponse // By member, and nil where the request has failed.
 }
 
-func (c *hashComparison) markMembers(ctx context.Context, client *clientv3.Client, members []MemberStatus, revision int64, interval HashInterval) {
+func (c *hashComparison) markMembers(members []MemberStatus, revision int64, interval HashInterval, readHash func(index int) (*clientv3.HashKVResponse, error)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if startTime := time.Now(); revision > 0 && startTime.Sub(c.startTime) > min(time.Duration(interval)*c.duration, maxHashInterval) {
 		c.hashes = make([]*clientv3.HashKVResponse, len(members))
 		wait.RunAll(len(members), len(members), func(index int) (err error) {
 			if members[index].HasQuorum {
-				c.hashes[index], err = client.HashKV(ctx, client.Endpoints()[index], revision)
+				c.hashes[index], err = readHash(index)
 			}
 			return err
 		})

@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"lodestone.example/lodestone.git/internal/config"
 )
@@ -40,14 +41,22 @@ func (m *Monitor) ListMembers(ctx context.Context, cluster *config.Config, clien
 	defer cancel()
 	endpoints := client.Endpoints()
 	members := make([]MemberStatus, len(endpoints))
+	connections := make([]*grpc.ClientConn, len(endpoints)) // Each serves all calls of the check, which would otherwise dial by themselves.
 	var group sync.WaitGroup
 	for index, endpoint := range endpoints {
 		member := &members[index]
 		if member.Name = endpoint; len(cluster.Coordinators) > 0 {
 			member.Name, member.Zone = cluster.Coordinators[index].Name, cluster.Coordinators[index].Zone
 		}
+		connection, err := client.Dial(endpoint)
+		if err != nil {
+			member.Error = fmt.Sprintf("no connection to %s: %v", endpoint, err)
+			continue
+		}
+		defer connection.Close()
+		connections[index] = connection
 		group.Go(func() {
-			status, err := client.Status(statusContext, endpoint)
+			status, err := newMaintenanceClient(client, connection).Status(statusContext, endpoint)
 			if err != nil {
 				member.Error = fmt.Sprintf("no status from %s: %v", endpoint, err)
 				return
@@ -66,10 +75,16 @@ func (m *Monitor) ListMembers(ctx context.Context, cluster *config.Config, clien
 	defer cancelComparison()
 	revision := markDivergentMembers(members, func(index int) int64 {
 		// The key need not exist. It is under the cluster's prefix, which an etcd user of the cluster may read.
-		return readRevision(ctx, client, endpoints[index], "/lodestone/"+cluster.BuildTopology().GetRegistryName()+"/")
+		return readRevision(ctx, connections[index], "/lodestone/"+cluster.BuildTopology().GetRegistryName()+"/")
 	})
 	if len(cluster.Coordinators) > 1 && interval != NoHashes { // An existing etcd also has the keys of other applications.
-		m.comparison.markMembers(ctx, client, members, revision, interval)
+		m.comparison.markMembers(members, revision, interval, func(index int) (*clientv3.HashKVResponse, error) {
+			return newMaintenanceClient(client, connections[index]).HashKV(ctx, endpoints[index], revision)
+		})
 	}
 	return members
+}
+
+func newMaintenanceClient(client *clientv3.Client, connection *grpc.ClientConn) clientv3.Maintenance {
+	return clientv3.NewMaintenanceFromMaintenanceClient(clientv3.RetryMaintenanceClient(client, connection), client)
 }

@@ -22,7 +22,7 @@ type coordinatorGauges struct {
 var coordinatorState coordinatorGauges
 
 // startCheck updates the gauges in the background, unless a check is pending or recent. Each shard has its own offset in the
-// interval, because all nodes can be scraped at once, and a check dials every member three times. Only the nodes of shard 1
+// interval, because all nodes can be scraped at once, and a check dials every member. Only the nodes of shard 1
 // compare hashes, whose cost must not grow with the number of nodes.
 func (g *coordinatorGauges) startCheck(config *Config) {
 	if g.isCheckRecent.Swap(true) {
