@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/mergeplan"
@@ -78,7 +79,8 @@ func (g *Group) reserveTicket(request *reservation.Request) Reply {
 	}
 	return Reply{
 		Ticket: grant.Ticket, Verdicts: grant.Verdicts, Delay: grant.Delay, IsFenceInWindow: grant.IsFenceInWindow, SalvageLookupTicket: grant.SalvageLookupTicket,
-		Version: g.manifest.Version, ClockSeconds: shard.ClockSeconds, ReservedIndex: g.manifest.Index(), AcceptsEarlyCommit: true,
+		Version: g.manifest.Version, ClockSeconds: shard.ClockSeconds, ReservedIndex: g.manifest.Index(),
+		AcceptsEarlyCommit: shard.FormatVersion >= clusterformat.Version5,
 	}
 }
 

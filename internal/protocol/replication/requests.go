@@ -121,7 +121,7 @@ type Reply struct {
 	SalvageLookupTicket manifest.Ticket `cbor:"67,keyasint,omitzero"`
 	// Delay is the time for which the writer of a Reserve waits before it builds its parts, or after a refusal before it asks again.
 	Delay time.Duration `cbor:"30,keyasint,omitempty"`
-	// AcceptsEarlyCommit says that the leader of a Reserve knows Commit.Holders. One of v0.4 would ignore it.
+	// AcceptsEarlyCommit answers a Reserve from clusterformat.Version5. A leader or a relay of v0.4 would drop Commit.Holders.
 	AcceptsEarlyCommit bool `cbor:"90,keyasint,omitempty"`
 	// LacksSecondCopy accompanies the refusal of a Commit with Holders whose ticket stays open.
 	LacksSecondCopy bool `cbor:"91,keyasint,omitempty"`

@@ -165,6 +165,9 @@ func (s *Shard) connectClient(t testing.TB) {
 	})
 }
 
+// GetPeerClient returns the connections of Client.
+func (s *Shard) GetPeerClient() *peer.Client { return s.peers }
+
 // Create starts the three replicas and logs the table's schema.
 func (s *Shard) Create() {
 	s.t.Helper()
