@@ -4,7 +4,7 @@
 
 The targets were half the CPU time of 76083bc for each row, 0.65 of its time to current on one disk and 0.5 on a tmpfs, and 3 times the rate with 8 cores as with 2.
 **After a second round, the disk's CPU time is at 0.47 to 0.55 and its time at 0.58 to 0.69, so neither target is met in every run. The tmpfs and eight cores miss theirs.**
-The round's own gain is about 4% of the write path in one pair of profiles, which is less than the variation between runs. The sections up to "The first round" describe it.
+[A third round](merge-and-build-cpu.md) made merges and builds cheaper. The second round's own gain is about 4% of the write path in one pair of profiles, which is less than the variation between runs. The sections up to "The first round" describe it.
 
 ## Against 76083bc and b1667da
 

@@ -103,3 +103,34 @@ The other loads are unchanged. The count of 8 keeps equal inserts of 200,000 row
 
 Live inserts had the same fault at 500,000 rows a second. A hundred of them fill no segment, and a few that have combined halve the gain, so they waited for pressure.
 A run of 100 parts with an effective width of 50 now merges at once. For 80 such inserts a second, that changed 1.16; 208, 276 to 1.00; 102, 192, and no other load.
+
+## Large batches
+
+Batches of over 130,000 rows rarely fill a segment with 8 parts, so some stay between the segments. That costs nothing in a short flood. In a long one they raised the pressure, until finished segments merged again.
+Above 150 parts, half a segment of batches now merges at once. The simulated floods have 1.7 million rows and 10 live inserts a second.
+
+| Rows in a batch | 60 million rows, with both rules | 180 million, before | After |
+| --- | --- | --- | --- |
+| 50,000 to 150,000 | 0.99; 47, 87 | 1.00; 111, 213 | 1.00; 111, 213 |
+| 50,000 to 250,000 | 0.91; 53, 108 | 1.35; 139, 272 | 0.98; 128, 239 |
+| 100,000 to 300,000 | 0.81; 61, 131 | 1.35; 210, 335, and 5.7 s until 300 parts | 0.96; 139, 247 |
+
+That was not measured in real servers. A count of 4 and a width of 3 for every partition raised the amplification of 200,000 rows every 4 s from 1.84 to 2.10. The same above 100 parts raised that of 80 live inserts a second from 1.00 to 1.53.
+
+## Deferring a flood's merges
+
+A partition may have 300 parts, and a drain leaves about 100. In commit 106fc121 the leader plans no merge during a flood until the partition has 246 parts, and then merges the newest segment, which is still in the write cache.
+Only adjacent parts merge, so the planner cannot pick the small ones. By the count of parts, that spares a fifth of the rows.
+
+`lodestone drill --reference --parts 300 --steady 1s --degraded 1s --outage 1s --prepare-mib 4300`, alternately, with every process on 4 CPUs of a busy machine, on its disk and with AVX2:
+
+| Figure | Merging at once (kept) | Deferring |
+| --- | --- | --- |
+| Time to current, s | 27.2, 26.6, 23.5 | 23.6, 31.5, 24.1 |
+| CPU-seconds per million rows | 1.33, 1.32, 1.22 | 1.26, 1.52, 1.26 |
+| Parts when current | 144, 93, 135 | 253, 166, 255 |
+| Dashboard p99, ms | 266, 223, 257 | **405, 876, 466** |
+| Stored bytes per row | 41.65, 41.59, 41.64 | **41.96**, 41.67, **41.94** |
+| Peak memory of a node, MB | 670 to 689 | 785 to 836 |
+
+The expected gain, 3 to 4% of the CPU time, is below the noise, and the costs are not. The work also only moves behind the clock. The second run ended with 166 parts, probably because a stall let the rate fall below that of a flood.
