@@ -7,6 +7,7 @@ package clientconn
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"syscall"
 
@@ -28,6 +29,8 @@ func NewContext(ctx context.Context, connection net.Conn) context.Context {
 		if socket, err := c.SyscallConn(); err == nil {
 			return context.WithValue(ctx, socketKey{}, socket)
 		}
+	case *tls.Conn:
+		return NewContext(context.WithValue(ctx, tlsKey{}, true), c.NetConn())
 	case interface{ NetConn() net.Conn }:
 		return NewContext(ctx, c.NetConn())
 	}

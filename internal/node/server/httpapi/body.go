@@ -9,11 +9,19 @@ import (
 	"strings"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 // drainTimeout bounds the time for which a failed request's remaining body is discarded.
 const drainTimeout = 5 * time.Second
+
+const (
+	// wholeBodyTimeout is how long a read waits for the whole rest of a body. A slower one is read as it arrives.
+	wholeBodyTimeout = 100 * time.Millisecond
+	// maxHTTPBufferedBytes is the most that net/http reads ahead.
+	maxHTTPBufferedBytes = 4 << 10
+)
 
 // bodyReader reads a request body with a timeout on each read. It gives every failure a code, so that
 // no decoder can accept a truncated body as complete.
@@ -21,16 +29,25 @@ type bodyReader struct {
 	request    *http.Request
 	controller *http.ResponseController
 	hasStarted bool
-	err        error
+	readBytes  int64
+	// waitsForRest makes one read wait for the rest of a body with a Content-Length, for a caller that needs all of it.
+	waitsForRest bool
+	err          error
 }
 
 func (b *bodyReader) Read(buffer []byte) (int, error) {
 	if b.err != nil {
 		return 0, b.err // A deadline set after the end of the body would cancel the request.
 	}
+	if b.waitsForRest && b.hasStarted { // The first read sends "100 Continue".
+		b.waitsForRest = false
+		_ = b.controller.SetReadDeadline(time.Now().Add(wholeBodyTimeout))
+		clientconn.WaitForInput(b.request.Context(), int(min(b.request.ContentLength-b.readBytes, int64(len(buffer))))-maxHTTPBufferedBytes)
+	}
 	b.hasStarted = true
 	_ = b.controller.SetReadDeadline(time.Now().Add(readTimeout)) // On a closed connection the read fails too.
 	count, err := b.request.Body.Read(buffer)
+	b.readBytes += int64(count)
 	switch _, isConnectionError := errors.AsType[net.Error](err); {
 	case err == nil:
 	case errors.Is(err, io.EOF):

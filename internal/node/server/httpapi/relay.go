@@ -11,6 +11,7 @@ import (
 // continues the data where it stood.
 func (x *statement) relayInsert(insert *ingest.Insert, formatName, dataPrefix string) (isAnswered bool, err error) {
 	x.data.Close()
+	x.body.waitsForRest = true
 	x.data, x.recorder = nil, relay.NewRecorder(x.compressedPrefix.Bytes(), x.admission.NewReader(&x.body), x.request.ContentLength)
 	if err := x.recorder.ReadAll(); err != nil {
 		return false, err
