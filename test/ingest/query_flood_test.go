@@ -38,6 +38,12 @@ func TestQueryFloodIsRefusedBeforeFanOutAndSparesInsertsAndDDL(t *testing.T) {
 	}
 	firstFragmentCount := countFragments()
 
+	countOutcomes := func(series string) (count float64) {
+		for _, node := range cluster.Nodes {
+			count += readMetric(t, node, series)
+		}
+		return count
+	}
 	var answeredCount, refusedCount atomic.Int64
 	var clients sync.WaitGroup
 	ctx, stopClients := context.WithCancel(t.Context())
@@ -60,8 +66,10 @@ func TestQueryFloodIsRefusedBeforeFanOutAndSparesInsertsAndDDL(t *testing.T) {
 		})
 	}
 	clustertest.WaitUntil(t, "queries are refused", func() error {
-		if count := refusedCount.Load(); count < clientCount {
-			return fmt.Errorf("%d refusals", count)
+		for _, stage := range []string{"parse", "plan"} {
+			if count := countOutcomes(fmt.Sprintf("lodestone_refused_queries_total{stage=%q}", stage)); count < clientCount/4 {
+				return fmt.Errorf("%v refusals at the stage %s", count, stage)
+			}
 		}
 		return nil
 	})
@@ -78,21 +86,10 @@ func TestQueryFloodIsRefusedBeforeFanOutAndSparesInsertsAndDDL(t *testing.T) {
 	clients.Wait()
 
 	// A refusal after the fan-out needs the overflow of a queue, and a further attempt a stall.
-	countOutcomes := func(series string) (count float64) {
-		for _, node := range cluster.Nodes {
-			count += readMetric(t, node, series)
-		}
-		return count
-	}
 	const ownFragmentCount = 10 // Of the statements above.
 	excusedCount := ownFragmentCount + countOutcomes(`lodestone_refused_queries_total{stage="queue"}`) + countOutcomes("lodestone_fragment_retries_total")
 	if count := countFragments() - firstFragmentCount; answeredCount.Load() == 0 || count > float64(answeredCount.Load())+excusedCount {
 		t.Errorf("shard 2 has run %v fragments for %d answered and %d refused queries, expected none for a refused one", count, answeredCount.Load(), refusedCount.Load())
-	}
-	for _, stage := range []string{"parse", "plan"} {
-		if countOutcomes(fmt.Sprintf("lodestone_refused_queries_total{stage=%q}", stage)) == 0 {
-			t.Errorf("no query was refused at the stage %s", stage)
-		}
 	}
 	if count, limit := countOutcomes("lodestone_peer_connections_total"), maxPairConnections*len(cluster.Nodes)*(len(cluster.Nodes)-1); count > float64(limit) {
 		t.Errorf("the nodes have opened %v connections for %d answered queries, expected at most %d", count, answeredCount.Load(), limit)
