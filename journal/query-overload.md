@@ -45,6 +45,14 @@ The first version also ran on 120 two-core machines, with raw rows, 10 queries a
 | The dashboard's own 2 queries a second had a p99 of 50 s. | They were refused like the flood, and retried. | Rare shapes get a higher priority. |
 | Afterwards long queries held 1.5 of 2 slots on the median node, and `bulk` fell from 0.43 to 0.23. | The budget counted only the first 100 ms, and the queue was empty. | A second bucket limits their weight and slots. |
 
+A second run had the eviction and the comparison of queues, and a burst of 3,000 attempts a second. The drain kept 84%, but admitted queries still took 8.7 s, and refusals lasted for 23 s:
+
+| Cause, from the nodes' metrics | Change |
+| --- | --- |
+| A node started 5 fragments a second, and a threshold of 5 needed 8 + 4 × 5 waiting ones. The minimum counts were meant for faster queries. | In a flood they are 2 and 1.5. |
+| After the burst, two to six slow nodes with 1 to 4 starts a second kept the threshold of the cluster at 4. | A waiting fragment looks for a shorter queue twice a second. A node whose fragments go elsewhere announces no threshold. |
+| A slow node had passed its builds on, so it saw no backfill and gave queries 1.5 of its 2 slots. | Received parts count too. |
+
 24 nodes on 3 cores each believe that they have two, and their slots are nearly idle while the kernel's run queue grows. The lateness of a timer shows that, and is charged to each query that has company.
 A single client pays nothing, because otherwise a busy machine would limit it to 20 queries a second.
 
@@ -56,9 +64,10 @@ A single client pays nothing, because otherwise a busy machine would limit it to
 | --- | --- | --- | --- |
 | 100, beside a backfill | 10x | 1.00 | 1.1 to 1.3 |
 | 100, beside a backfill | 50x | 1.00 | 1.8 to 2.0 |
-| 8, beside a backfill, 40 shards | 10x | 1.00 | 1.6 to 2.7 |
+| 8, beside a backfill, 40 shards | 10x | 1.00 | 0.7 to 1.8 |
+| 5, beside a backfill | 200x | 1.00 | 2.0 to 3.2 |
 | 500 | 10x | 1.00 | 1.2 to 1.3 |
-| 2, of 1 s each | 10x | 1.01 | 13 to 22 |
+| 2, of 1 s each | 10x | 1.01 | 8 to 15 |
 
 | Real processes, one run each | Without the flood | With it |
 | --- | --- | --- |

@@ -10,6 +10,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/bufferstack"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/partstore"
@@ -97,6 +98,7 @@ func (g *group) stageParts(ctx context.Context, request *shard.StageRequest, sou
 		return fmt.Errorf("stage %d bytes: %w", sizeBytes, err)
 	}
 	g.host.metrics.stagedBytes.Add(float64(sizeBytes))
+	scheduler.Default.ReportReceivedPart(int64(sizeBytes))
 	g.enqueueEvent(func() {
 		for _, staged := range files {
 			g.machine.AddStagedFile(staged)

@@ -16,6 +16,8 @@ const (
 	minBackfillLoad, idleQueryShare = 0.02, 2.0
 	// liveLoadFactor is the part of the slot time of Live that counts as that of a backfill. One that queries have slowed is no longer recognized.
 	liveLoadFactor = 0.3
+	// receivedByteTime estimates the CPU time for a byte of a new part that another replica has built.
+	receivedByteTime = 6 * time.Nanosecond
 	// backfillPeriod is the time constant of the moving average of the backfills' slot time.
 	backfillPeriod = 2 * time.Second
 	// burstTimePerSlot is the capacity of the bucket.
@@ -106,4 +108,12 @@ func (t *Task) AddOverhead(cost time.Duration) {
 		s.budget.overheadTime += cost
 		s.budget.charge(t.query, cost)
 	}
+}
+
+// ReportReceivedPart lowers the share of queries on a replica that builds no parts itself, as the slowest of a shard does.
+func (s *Scheduler) ReportReceivedPart(sizeBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.budget.refill(time.Now())
+	s.budget.backfillTime += time.Duration(sizeBytes) * receivedByteTime
 }

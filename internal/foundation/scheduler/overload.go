@@ -16,14 +16,17 @@ const (
 	toleratedDelay, toleratedCountDelay = 250 * time.Millisecond, 2 * time.Second
 	toleratedCount, minToleratedCount   = 64, 8
 	// A further burstCount queries are tolerated for burstPeriod, if the queue has been tolerable for burstInterval before.
-	// More are a flood, in which toleratedCount no longer applies.
-	burstCount, burstPeriod, burstInterval = 256, time.Second, 2 * time.Second
+	// More are a flood, in which only toleratedDelay and floodToleratedCount apply.
+	floodToleratedCount                    = 2
+	burstCount, burstPeriod, burstInterval = 192, time.Second, 2 * time.Second
 	// The threshold rises by 1 for each responseTime of further delay, and for no fewer than minResponseCount queries.
-	responseTime, minResponseCount = 400 * time.Millisecond, 4
+	responseTime, minResponseCount = 400 * time.Millisecond, 1.5
 	// An arrival stands for at most maxArrivalWeight queries, so that a few high priorities do not turn a burst into a flood.
 	maxArrivalWeight = 16
 	// maxThreshold admits one query in 3,000.
 	maxThreshold = 8
+	// evictionMargin keeps the random variation of a short queue from evicting queries.
+	evictionMargin = 8
 )
 
 // overloadDetector is guarded by Scheduler.mutex.
@@ -67,15 +70,15 @@ func (d *overloadDetector) update(now time.Time, waitingCount int) (evictionCoun
 	}
 	interval := d.estimateInterval(now)
 	countStarts := func(period time.Duration) float64 { return float64(period) / float64(interval) }
-	isFlood, limit := d.offeredCount > burstCount, max(countStarts(toleratedDelay), minToleratedCount)
+	isFlood, limit := d.offeredCount > burstCount, max(countStarts(toleratedDelay), floodToleratedCount)
 	if !isFlood {
-		limit = max(limit, min(toleratedCount, countStarts(toleratedCountDelay)))
+		limit = max(limit, minToleratedCount, min(toleratedCount, countStarts(toleratedCountDelay)))
 	}
 	excessCount, responseCount := float64(waitingCount)-limit, max(countStarts(responseTime), minResponseCount)
 	if d.hasExcess = excessCount > 0; !d.hasExcess {
 		return 0
 	}
-	if d.lastExcessTime = now; isFlood && excessCount > maxThreshold*responseCount {
+	if d.lastExcessTime = now; isFlood && excessCount > maxThreshold*responseCount+evictionMargin {
 		evictionCount = int(excessCount - maxThreshold/2*responseCount)
 	}
 	if isFlood || now.Sub(d.firstExcessTime) > burstPeriod {

@@ -124,6 +124,7 @@ func TestFloodIsAnsweredAtCapacityAndEnds(t *testing.T) {
 		{2, 2 * time.Millisecond, true, 100, 2.5, 3 * time.Second, 2 * time.Second},
 		{2, 2 * time.Millisecond, true, 100, 50, 4 * time.Second, 3 * time.Second},
 		{40, 25 * time.Millisecond, true, 8, 10, 6 * time.Second, 4 * time.Second},
+		{3, 40 * time.Millisecond, true, 5, 200, 6 * time.Second, 4 * time.Second},
 		{2, 4 * time.Millisecond, false, 500, 10, 3 * time.Second, 2 * time.Second},
 		{2, 100 * time.Millisecond, false, 20, 10, 7 * time.Second, 5 * time.Second},
 		{1, time.Second, false, 2, 10, 30 * time.Second, 20 * time.Second},

@@ -40,10 +40,10 @@ type queryQueue struct {
 
 // queryState is the part of a Task that only a query has.
 type queryState struct {
-	arrivalTime, lastActiveTime time.Time
-	priority                    float64
-	dequeued                    chan struct{} // Closed at the start, or after isEvicted is set.
-	isEvicted                   bool
+	arrivalTime, enqueueTime, lastActiveTime time.Time
+	priority                                 float64
+	dequeued                                 chan struct{} // Closed at the start, or after isEvicted is set.
+	isEvicted                                bool
 	// cost is what the budget has been charged, apart from prepaidCost. It follows the greater of cpuTime and wakeupCost.
 	cost, prepaidCost, cpuTime, wakeupCost time.Duration
 }
@@ -61,7 +61,8 @@ func (s *Scheduler) NewStatement(arrivalTime time.Time, priority float64) *Task 
 }
 
 // WaitForStart returns when the query may begin its work. It calls onWait first if it has to wait. It fails with ErrOverloaded after
-// startTimeout, or if the queue overflows with higher priorities. It does nothing after its first success, or for a task that is not from NewQuery.
+// startTimeout, or if the queue overflows with higher priorities. The end of ctx leaves the query in the queue, so it can be called again.
+// It does nothing after its first success, or for a task that is not from NewQuery.
 func (t *Task) WaitForStart(ctx context.Context, onWait func()) error {
 	if t.query == nil {
 		return nil
@@ -75,7 +76,7 @@ func (t *Task) WaitForStart(ctx context.Context, onWait func()) error {
 		case <-dequeued:
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(startTimeout):
+		case <-time.After(time.Until(t.query.enqueueTime.Add(startTimeout))):
 			return ErrOverloaded
 		}
 	}
@@ -91,7 +92,7 @@ func (t *Task) enqueue() (dequeued <-chan struct{}) {
 	defer s.mutex.Unlock()
 	if t.query.dequeued == nil {
 		now := time.Now()
-		t.query.dequeued = make(chan struct{})
+		t.query.dequeued, t.query.enqueueTime = make(chan struct{}), now
 		s.overload.recordArrival(now, len(q.waiting))
 		index := sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].query.arrivalTime.After(t.query.arrivalTime) })
 		q.waiting = slices.Insert(q.waiting, index, t)

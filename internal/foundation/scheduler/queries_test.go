@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -127,6 +128,21 @@ func TestLateTimerSlowsConcurrentQueries(t *testing.T) {
 			}
 			if clients.Wait(); startCount.Load() < expectedCount*8/10 || startCount.Load() > expectedCount*12/10 {
 				t.Errorf("%d queries of %d clients have started, expected about %d", startCount.Load(), clientCount, expectedCount)
+			}
+		})
+	}
+}
+
+func TestReceivedPartsLowerShareOfQueries(t *testing.T) {
+	for bytesPerSecond, expectedShare := range map[int64]float64{2e6: idleQueryShare, 40e6: backfillQueryShare} {
+		synctest.Test(t, func(t *testing.T) {
+			s := New(2)
+			for range 100 {
+				time.Sleep(100 * time.Millisecond)
+				s.ReportReceivedPart(bytesPerSecond / 10)
+			}
+			if math.Abs(s.budget.share-expectedShare) > 0.01 {
+				t.Errorf("share %v at %d bytes a second, expected %v", s.budget.share, bytesPerSecond, expectedShare)
 			}
 		})
 	}

@@ -219,7 +219,8 @@ func (e *Executor) runAnnouncements() {
 	var announced float64
 	var announceTime time.Time
 	for {
-		threshold := e.scheduler.GetThreshold()
+		isOverloaded := e.scheduler.GetThreshold() > 0
+		threshold := e.getShardThreshold()
 		if time.Since(announceTime) >= thresholdLifetime {
 			announced = 0
 		}
@@ -230,7 +231,7 @@ func (e *Executor) runAnnouncements() {
 			announced, announceTime = threshold, time.Now()
 			callCount = e.announce(threshold)
 		}
-		if threshold == 0 {
+		if !isOverloaded && threshold == 0 {
 			x.mutex.Lock()
 			defer x.mutex.Unlock()
 			x.isAnnouncing = false

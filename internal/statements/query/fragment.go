@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -263,10 +264,19 @@ func (r *fragmentRun) waitForStart(ctx context.Context) error {
 	r.counters.ComputingCount.Add(1)
 	defer r.counters.ComputingCount.Add(-1)
 	defer r.isQueued.Store(false)
-	return r.executor.waitForStart(ctx, r.task, func() {
-		r.hasWaited.Store(true)
-		r.isQueued.Store(r.fragment.Session.Coordinator != "")
-	})
+	for {
+		waitContext, cancel := context.WithTimeout(ctx, lateRedirectInterval)
+		err := r.executor.waitForStart(waitContext, r.task, func() {
+			r.hasWaited.Store(true)
+			r.isQueued.Store(r.fragment.Session.Coordinator != "")
+		})
+		if cancel(); ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+		if nodeName := r.executor.findLateRedirect(r.fragment); nodeName != "" {
+			return redirectError{nodeName}
+		}
+	}
 }
 
 func (r *fragmentRun) acquireSlot(ctx context.Context, worker *scheduler.Worker) error {

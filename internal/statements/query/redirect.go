@@ -17,6 +17,8 @@ import (
 const (
 	// queueDelayMargin is the difference between two queues that is worth a redirect.
 	queueDelayMargin = 200 * time.Millisecond
+	// A fragment in the queue looks for a shorter one at lateRedirectInterval.
+	lateRedirectInterval = 500 * time.Millisecond
 	// A replica with a queue asks the others at most once in queueExchangeInterval. An answer is valid for queueDelayLifetime.
 	queueExchangeInterval, queueDelayLifetime = 100 * time.Millisecond, time.Second
 )
@@ -34,6 +36,8 @@ type queueDelay struct {
 type replicaQueues struct {
 	delays       sync.Map // The last queueDelay of each other replica, by its name.
 	exchangeTime atomic.Pointer[time.Time]
+	// boundArrivalTime is when a fragment last joined this node's queue, although another was shorter.
+	boundArrivalTime atomic.Pointer[time.Time]
 }
 
 func (q *replicaQueues) record(received queueDelay) {
@@ -82,28 +86,65 @@ func (t *target) allowRedirect() {
 	}
 }
 
+// findShorterQueue returns the replica of this node's shard with the shortest queue, if that is shorter than this node's divided
+// by factor, and by queueDelayMargin more. Otherwise it returns "".
+func (e *Executor) findShorterQueue(factor time.Duration) (selected string) {
+	ownDelay := e.scheduler.GetQueueDelay()
+	if ownDelay < queueDelayMargin/2 || e.config.ListSyncedReplicas == nil {
+		return ""
+	}
+	nodeNames, leastDelay := e.config.ListSyncedReplicas(), ownDelay/factor-queueDelayMargin
+	e.exchangeQueueDelays(ownDelay, nodeNames)
+	for _, nodeName := range nodeNames {
+		if delay, isKnown := e.replicaQueues.findDelay(nodeName); isKnown && delay < leastDelay {
+			selected, leastDelay = nodeName, delay
+		}
+	}
+	return selected
+}
+
 // findRedirect returns the replica that should run f in place of this node, or "".
 func (e *Executor) findRedirect(f *fragment) string {
-	ownDelay, selected := e.scheduler.GetQueueDelay(), ""
-	if ownDelay >= queueDelayMargin/2 && e.config.ListSyncedReplicas != nil {
-		nodeNames, leastDelay := e.config.ListSyncedReplicas(), ownDelay-queueDelayMargin
-		e.exchangeQueueDelays(ownDelay, nodeNames)
-		for _, nodeName := range nodeNames {
-			if delay, isKnown := e.replicaQueues.findDelay(nodeName); isKnown && delay < leastDelay {
-				selected, leastDelay = nodeName, delay
-			}
+	selected := e.findShorterQueue(1)
+	if !f.MayRedirect {
+		if selected != "" && f.Source.Table != nil && !f.Session.IsForWrite {
+			e.replicaQueues.boundArrivalTime.Store(new(time.Now()))
 		}
+		return ""
 	}
 	if selected == "" && e.config.FindFasterReplica != nil {
 		fasterName := e.config.FindFasterReplica()
-		if delay, _ := e.replicaQueues.findDelay(fasterName); delay <= ownDelay {
-			selected = fasterName
+		if delay, _ := e.replicaQueues.findDelay(fasterName); delay <= e.scheduler.GetQueueDelay() {
+			return fasterName
 		}
 	}
+	return selected
+}
+
+// findLateRedirect is findRedirect for a fragment that has waited in the queue.
+func (e *Executor) findLateRedirect(f *fragment) string {
 	if !f.MayRedirect {
 		return ""
 	}
+	selected := e.findShorterQueue(1)
+	if value, ok := e.replicaQueues.delays.Load(selected); ok { // Otherwise the whole queue would move at once.
+		raised := value.(queueDelay)
+		raised.Delay += queueDelayMargin
+		e.replicaQueues.delays.Store(selected, raised)
+	}
 	return selected
+}
+
+// getShardThreshold returns the threshold that coordinators must apply for this node. It is 0 while its fragments go to another replica.
+func (e *Executor) getShardThreshold() float64 {
+	threshold := e.scheduler.GetThreshold()
+	if threshold == 0 || e.findShorterQueue(2) == "" { // Similar queues must not all defer to each other.
+		return threshold
+	}
+	if arrivalTime := e.replicaQueues.boundArrivalTime.Load(); arrivalTime != nil && time.Since(*arrivalTime) < thresholdLifetime {
+		return threshold
+	}
+	return 0
 }
 
 // followRedirect tries fasterName next, unless that is suspected or has been tried, and slowerName after it.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -54,7 +56,18 @@ func TestRedirectAvoidsLongerQueue(t *testing.T) {
 	}
 	overloadNode(t, c.nodes["s1r1"])
 	waitUntil(t, "only the replica with the queue redirects", func() bool { return busy.findRedirect(f) == "s1r2" && slow.findRedirect(f) == "" })
-	if nodeName := busy.findRedirect(&fragment{}); nodeName != "" {
-		t.Errorf("redirected to %q without MayRedirect", nodeName)
-	}
+	waitUntil(t, "the idle replica lifts the threshold", func() bool { return busy.getShardThreshold() == 0 })
+	waitUntil(t, "a fragment that cannot move restores it", func() bool {
+		return busy.findRedirect(&fragment{Source: plan.Source{Table: &plan.Table{}}}) == "" && busy.replicaQueues.boundArrivalTime.Load() != nil && busy.getShardThreshold() > 0
+	})
+}
+
+// The replica knows no other queue when the fragment arrives.
+func TestWaitingFragmentMovesToShorterQueue(t *testing.T) {
+	t.Parallel()
+	c, _ := startTwoShards(t)
+	c.nodes["s2r1"].executor.config.ListSyncedReplicas = func() []string { return []string{"s2r3"} }
+	overloadNode(t, c.nodes["s2r1"])
+	c.expectReaders("s1r1", "s2r3")
+	require.NoError(t, c.nodes["s1r1"].runWithPriority(t.Context(), 100))
 }

@@ -58,7 +58,7 @@ type report struct {
 	Failure *statementFailure
 	// IsPreempted, in the last report, stands for operator.ErrPreempted. Only a session with CanRestart gets it.
 	IsPreempted bool `cbor:",omitempty"`
-	// FasterReplica, in the only report, redirects a fragment with MayRedirect.
+	// FasterReplica, in the last report, redirects a fragment with MayRedirect.
 	FasterReplica string `cbor:",omitempty"`
 	// IsRefused, in the last report, stands for scheduler.ErrOverloaded. Only a session with a Coordinator gets it.
 	IsRefused bool `cbor:",omitempty"`
@@ -127,7 +127,7 @@ func (r *reporter) send(message report, data []byte) error {
 func (r *reporter) sendLocked(message report, data []byte) error {
 	message.Status = r.run.getStatus()
 	if r.isQueued = message.Status.IsQueued; message.IsLast {
-		message.Threshold = float32(r.run.executor.scheduler.GetThreshold())
+		message.Threshold = float32(r.run.executor.getShardThreshold())
 	}
 	if message.Status.IsStarted {
 		message.Queue = r.run.queueReport.Swap(nil)
@@ -236,7 +236,10 @@ func (e *Executor) serveFragment(ctx context.Context, f *fragment, stream *peer.
 		}
 		return statistics
 	}
-	switch err := e.config.RunFragment(ctx, description, run); {
+	err := e.config.RunFragment(ctx, description, run)
+	switch redirect, isRedirected := errors.AsType[redirectError](err); {
+	case isRedirected:
+		return r.send(report{IsLast: true, FasterReplica: redirect.nodeName}, nil)
 	case errors.Is(err, operator.ErrPreempted) && s.CanRestart:
 		return r.send(report{IsLast: true, IsPreempted: true}, nil)
 	case errors.Is(err, scheduler.ErrOverloaded) && s.Coordinator != "":
