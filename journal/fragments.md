@@ -63,6 +63,8 @@ A copy costs about six lookups of its parts, and is built after as many. So part
 | --- | --- |
 | The selection of partitions from 32 of them; `toDateTime(n)` needs no program; a small segment caches its granules from the second miss | 2.11 to 1.90 ms. Not measured apart. |
 | The merged states of a projection's files are cached like those of parts, except in a partition with uncovered rows | 2.14 to 1.96 ms over 6,000 queries, in which few campaigns repeat a month three times |
+| A coordinator encodes the plan once for all shards | 2.0 to 0.5 ms for a statement on 40 shards, in `BenchmarkDrainedShard`, which is 3% of its total |
+| Not built: decoding only the frames of the selected rows; a cache of parsed expressions | At most 6% and 5% of a fragment, by the profiles |
 | Not built: at most one confirmation in 10 ms | Concurrent reads already share one. It would limit a few clients in closed loops to 100 queries a second each. |
 
 The build of the rollup is 17% of a drain's profile, at about 75 ns a row on each replica: the hash table 25%, sketches 22%, decoding 15% and the file 11%. No change of one of those would show in the drain.

@@ -140,7 +140,7 @@ func (a *attempt) readRemote(deliveredHashes []uint64) error {
 		encodedHashes = f.appendData(nil, deliveredHashesName, newHashData(deliveredHashes))
 	}
 	a.target.task.AddOverhead(attemptOverhead + time.Duration(len(a.target.encodedData))*byteOverhead)
-	stream, err := fragmentMethod.Open(a.ctx, a.target.config.PeerClient, a.nodeName, f)
+	stream, err := a.openFragment(f)
 	if err != nil {
 		return err
 	}

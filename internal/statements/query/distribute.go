@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -205,6 +206,7 @@ func (d *distribution) runTargets(ctx context.Context, targets []*target) error 
 	for name, data := range d.data {
 		encodedData = d.fragment.appendData(encodedData, name, data)
 	}
+	getSharedFields := sync.OnceValues(d.fragment.encodeSharedFields)
 	d.largeResultSlots = make(chan struct{}, largeResultCount)
 	// The coordinator holds a block of each target at once.
 	targetBytes := d.environment.Memory.GetLimitBytes() / int64(len(targets)+1)
@@ -215,7 +217,7 @@ func (d *distribution) runTargets(ctx context.Context, targets []*target) error 
 	d.startTime, d.allStarted, d.targetCount = time.Now(), make(chan struct{}), int64(len(targets))
 	return operator.RunWorkers(ctx, len(targets), func(ctx context.Context, index int) error {
 		t := targets[index]
-		t.encodedData = encodedData
+		t.encodedData, t.getSharedFields = encodedData, getSharedFields
 		err := t.run(ctx)
 		d.finishedRows.Add(t.readRows)
 		if d.finishedCount.Add(1) == (d.targetCount+1)/2 {

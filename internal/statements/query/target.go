@@ -106,6 +106,7 @@ type target struct {
 	// readRows and readBytes are the greatest counts of any attempt, which the statement has been charged.
 	readRows, readBytes uint64
 	markStarted         func()
+	getSharedFields     func() (sentFragment, error)
 
 	claimMutex     sync.Mutex // Guards activeAttempts. It is never held while rows are delivered.
 	activeAttempts []*attempt

@@ -23,7 +23,9 @@ import (
 // fragmentMethod runs a fragment on a replica. The caller sends a block for each of fragment.Data. The
 // replica sends reports: one when the snapshot is open, one with each block, one at every heartbeat, and a
 // last one. An aggregation that ends within startReportDelay omits the first.
-var fragmentMethod = peer.NewStreamMethod[fragment]("query.fragment").WithClass(peer.QueryClass)
+var fragmentMethod = peer.NewStreamMethod[fragment](fragmentMethodName).WithClass(peer.QueryClass)
+
+const fragmentMethodName = "query.fragment"
 
 // startReportDelay lets a short aggregation send all its reports in one packet. No other shard waits for its start.
 const startReportDelay = 10 * time.Millisecond
