@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
@@ -113,4 +114,31 @@ func TestNondeterministicAggregationIsNotCached(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestConcurrentLookupsShareCopies(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	const rows = "SELECT toUInt8(number % 2) AS day, intHash32(number) % 50 AS key, toString(number % 3) AS kind, number AS id FROM numbers(16000)"
+	c.createTable("CREATE TABLE keyed ENGINE = MergeTree PARTITION BY day ORDER BY (key) AS " + rows)
+	node, table := c.nodes["s1r1"], c.tables["keyed"]
+	var source blockCollector
+	_, err := node.runInto(t.Context(), rows, &source)
+	require.NoError(t, err)
+	node.partitions[table.UUID] = c.buildPartitions(table, source.rows, 20)
+	const text = "SELECT kind, count(), sum(id) FROM keyed WHERE key = %d GROUP BY kind ORDER BY kind SETTINGS max_threads = 2, use_query_condition_cache = %d"
+	var clients sync.WaitGroup
+	for client := range 4 {
+		clients.Go(func() {
+			// A build in another test can delay this one by some lookups.
+			for key, isCopied := client, false; !isCopied && !t.Failed(); key++ {
+				expected, expectedStatistics, expectedError := node.runFormatted(fmt.Sprintf(text, key%50, 0), "TSV")
+				actual, statistics, err := node.runFormatted(fmt.Sprintf(text, key%50, 1), "TSV")
+				if isCopied = 2*statistics.ReadRows < expectedStatistics.ReadRows; actual != expected || err != nil || expectedError != nil || key > 1000 {
+					t.Errorf("key %d: result %q of %d rows, errors %v and %v; expected %q from a copy", key, actual, statistics.ReadRows, err, expectedError, expected)
+				}
+			}
+		})
+	}
+	clients.Wait()
 }
