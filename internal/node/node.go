@@ -304,8 +304,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 		CheckCoordinators: func(ctx context.Context, interval coordinator.HashInterval) []coordinator.MemberStatus {
 			return monitor.ListMembers(ctx, cluster, etcd, interval)
 		}})
-	relays := relay.New(relay.Config{Topology: nodes, PeerClient: n.peerClient, PeerServer: n.peerServer, Engine: statements, Ingest: inserts,
-		FindFasterReplica: n.host.FindFasterReplica})
+	relays := relay.New(relay.Config{Topology: nodes, NodeName: n.Name, Shard: n.own.Shard, PeerClient: n.peerClient, PeerServer: n.peerServer, Engine: statements, Ingest: inserts})
 	n.servers = map[int]clientServer{
 		n.own.HTTPPort: httpapi.New(httpapi.Config{NodeName: n.Name, Engine: statements, Ingest: inserts, Relay: relays,
 			Authenticator: n.authenticator, Admin: n.admin, Logger: n.Logger,

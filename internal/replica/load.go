@@ -8,8 +8,8 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
 
-// Each replica receives and merges every row, but any of the three can build a part or run a scan. A slow machine passes
-// that work on, because loaders that keep their order, and queries over all shards, wait for the slowest machine of the cluster.
+// Each replica receives and merges every row, but any of the three can run a scan. A slow machine passes
+// its scans on, because queries over all shards wait for the slowest machine of the cluster.
 // The replicas run the same merges, so the time of those compares their speeds. journal/slow-replicas.md has the measurements.
 const (
 	// A replica whose workers need at least minBusyDemand of its slots passes work to one that would be slowdownFactor times as fast.
@@ -74,7 +74,7 @@ func (h *Host) sampleLoad() {
 	})
 }
 
-// FindFasterReplica returns another replica of this node's shard that should take a scan or a build in its place, or "".
+// FindFasterReplica returns another replica of this node's shard that should take a scan in its place, or "".
 func (h *Host) FindFasterReplica() string {
 	loads := h.loads.getLoads()
 	for replica, process := range h.links.getProcesses() {

@@ -127,6 +127,14 @@ func (w *Worker) Acquire(ctx context.Context) error {
 	return err
 }
 
+// GetUsedTime is that of the task of w, or 0 if w is nil.
+func (w *Worker) GetUsedTime() time.Duration {
+	if w == nil {
+		return 0
+	}
+	return w.task.GetUsedTime()
+}
+
 func (w *Worker) waitForGrant(ctx context.Context) error {
 	select {
 	case <-w.granted:

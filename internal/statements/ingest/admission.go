@@ -264,6 +264,12 @@ func (a *Admission) acquireCPU() error {
 	return a.worker.Acquire(a.ctx)
 }
 
+// GetSlotTime returns the time for which the insert has held a CPU slot in its present lane.
+func (a *Admission) GetSlotTime() time.Duration {
+	a.releaseCPU()
+	return a.worker.GetUsedTime()
+}
+
 // RecordStage adds the time since startTime to stage.
 func (a *Admission) RecordStage(stage insertstage.Stage, startTime time.Time) {
 	stage.Record(startTime, 1, a.lane.isBulk)

@@ -27,8 +27,6 @@ const (
 	minParallelBatchBytes = 2 << 20
 	minIdleCoreCount      = 3
 	buildTimeDivisor      = 4
-	// idleQueueDelay is the wait of a backfill from other nodes while a core is idle. journal/time-tables.md has its gain.
-	idleQueueDelay = 40 * time.Millisecond
 	// queueTimeout bounds the wait for the start of a batch while the queue saves none.
 	queueTimeout = 5 * time.Second
 	// minSaveTime is the remaining time below which an insert joins no batch, which would get its deadline.
@@ -54,6 +52,7 @@ type commitRequest struct {
 	newRowsError error
 	// isVersionChecked is set by Insert.RequireCheckedVersion. A forward needs no such field, because it follows no DDL.
 	isVersionChecked bool
+	interval         *intervalMember // Nil unless a dispatcher has assigned the insert.
 
 	// rowsMutex is held while a batch reads the rows. It guards isAbandoned and isSelected, which says that a ticket or a forward has had them.
 	rowsMutex               sync.Mutex
@@ -74,6 +73,11 @@ func (r *commitRequest) getRemainingTime() time.Duration {
 
 func (r *commitRequest) isLarge() bool {
 	return r.sizeBytes > maxForwardedBytes || len(r.partitions) >= scatteredPartitionCount
+}
+
+// followsInterval reports whether the interval of the request decides the start of its batch, in place of the running batches.
+func (r *commitRequest) followsInterval() bool {
+	return r.interval != nil && len(r.partitions) < scatteredPartitionCount
 }
 
 // getMaxQueueDelay bounds the wait of the request for an earlier batch.
@@ -136,8 +140,9 @@ type combiner struct {
 	saveBatch       func([]*commitRequest) // Sets the outcome of each request.
 	countIdleCores  func() int
 
-	mutex  sync.Mutex
-	queues map[queueKey]*queue
+	mutex     sync.Mutex
+	queues    map[queueKey]*queue
+	intervals map[intervalKey]*intervalState
 }
 
 // submit saves request in some batch. Once that batch has started, submit waits for it even if the
@@ -155,6 +160,7 @@ func (c *combiner) submit(request *commitRequest) outcome {
 		q = &queue{}
 		c.queues[key] = q
 	}
+	request.interval.recordArrival(request.queueTime)
 	q.requests, q.sizeBytes = append(q.requests, request), q.sizeBytes+request.sizeBytes
 	c.startBatches(key, q)
 	c.mutex.Unlock()
@@ -203,7 +209,7 @@ func (c *combiner) startBatches(key queueKey, q *queue) {
 		q.timer.Stop()
 	}
 	for len(q.requests) > 0 && q.runningCount < c.maxRunningCount {
-		if remainingDelay := c.shortenDelay(q, q.getStartDelay(key.lane)); remainingDelay > 0 && !c.canUseIdleCore(q) {
+		if remainingDelay := q.getStartDelay(key.lane); remainingDelay > 0 && !c.canUseIdleCore(q) {
 			c.startTimer(key, q, remainingDelay)
 			return
 		}
@@ -220,30 +226,19 @@ func (c *combiner) startBatches(key queueKey, q *queue) {
 	}
 }
 
-// shortenDelay ends the wait of a relayed backfill after idleQueueDelay while a core is idle. Its clients wait for every shard in turn, so
-// only the shards that are short of CPU time should make them wait for larger parts.
-func (c *combiner) shortenDelay(q *queue, delay time.Duration) time.Duration {
-	first := q.requests[0]
-	if !first.lane.isBulk || !first.isForwarded || len(first.partitions) >= scatteredPartitionCount {
-		return delay
-	}
-	remainingTime := idleQueueDelay - time.Since(first.queueTime)
-	if remainingTime <= 0 && c.countIdleCores() == 0 {
-		remainingTime = idleQueueDelay / 4
-	}
-	return min(delay, remainingTime)
-}
-
 // canUseIdleCore reports whether a batch starts early, because one build uses one core.
 func (c *combiner) canUseIdleCore(q *queue) bool {
 	bytesPerPart := q.sizeBytes / int64(max(len(q.requests[0].partitions), 1))
-	return q.isBuildBound && bytesPerPart >= minParallelBatchBytes && c.countIdleCores() >= minIdleCoreCount
+	return q.isBuildBound && !q.requests[0].followsInterval() && bytesPerPart >= minParallelBatchBytes && c.countIdleCores() >= minIdleCoreCount
 }
 
 // getStartDelay returns the time until the next batch is due, unless more requests arrive.
 func (q *queue) getStartDelay(l *lane) time.Duration {
+	assignedIndex := slices.IndexFunc(q.requests, (*commitRequest).followsInterval)
 	switch {
 	case q.sizeBytes >= l.maxBatchBytes:
+	case assignedIndex >= 0:
+		return q.requests[assignedIndex].interval.getStartDelay()
 	case q.sizeBytes < int64(q.runningCount)*l.bytesPerRunningBatch:
 		return q.requests[0].getMaxQueueDelay() - time.Since(q.requests[0].queueTime)
 	case q.sizeBytes < q.expectedBytes:

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,8 +24,6 @@ type combinerFixture struct {
 	started  chan []byte // The first byte of each block ID of a batch.
 	finish   chan struct{}
 	outcomes chan outcome
-	// isForwarded applies to each request.
-	isForwarded bool
 }
 
 func newCombinerFixture(maxRunningCount int) *combinerFixture {
@@ -46,7 +43,7 @@ func newCombinerFixture(maxRunningCount int) *combinerFixture {
 
 func (f *combinerFixture) submitInsert(ctx context.Context, id byte, sizeBytes int64) {
 	go func() {
-		f.outcomes <- f.submit(&commitRequest{ctx: ctx, Request: insertid.Request{Table: &schema.Table{}, Identity: insertid.Identity{BlockID: schema.BlockID{id}}}, sizeBytes: sizeBytes, lane: &f.lane, isForwarded: f.isForwarded})
+		f.outcomes <- f.submit(&commitRequest{ctx: ctx, Request: insertid.Request{Table: &schema.Table{}, Identity: insertid.Identity{BlockID: schema.BlockID{id}}}, sizeBytes: sizeBytes, lane: &f.lane})
 	}()
 	synctest.Wait()
 }
@@ -199,31 +196,6 @@ func TestBackfillUsesIdleCoresOnlyIfItsBuildsLimitIt(t *testing.T) {
 			f.expectBatch(t, 2)
 			f.submitInsert(t.Context(), 3, test.sizeBytes)
 			f.expectBatch(t, test.expectedBatch...)
-			close(f.finish)
-			time.Sleep(2 * f.lane.maxQueueDelay)
-		})
-	}
-}
-
-func TestRelayedBackfillWaitsOnlyWhileCoresAreBusy(t *testing.T) {
-	for isForwarded, expectedBatch := range map[bool][]byte{true: {2}, false: nil} {
-		synctest.Test(t, func(t *testing.T) {
-			f := newCombinerFixture(4)
-			f.lane.isBulk, f.isForwarded = true, isForwarded
-			var idleCoreCount atomic.Int32
-			idleCoreCount.Store(1)
-			f.countIdleCores = func() int { return int(idleCoreCount.Load()) }
-			f.submitInsert(t.Context(), 1, 100)
-			f.expectBatch(t, 1)
-			f.submitInsert(t.Context(), 2, 100)
-			time.Sleep(idleQueueDelay - time.Millisecond)
-			f.expectBatch(t)
-			idleCoreCount.Store(0)
-			time.Sleep(idleQueueDelay)
-			f.expectBatch(t)
-			idleCoreCount.Store(1)
-			time.Sleep(idleQueueDelay / 4)
-			f.expectBatch(t, expectedBatch...)
 			close(f.finish)
 			time.Sleep(2 * f.lane.maxQueueDelay)
 		})

@@ -189,6 +189,6 @@ func (i *Insert) makeCommitRequest(ctx context.Context, request insertid.Request
 		ctx: ctx, Request: request, partitions: i.partitions,
 		sizeBytes: i.admission.bufferedBytes, lane: queueLane, deadline: i.admission.deadline, priority: i.options.Priority,
 		isForwarded: i.hasOtherAttempt(), isThrottled: i.spill != nil || i.admission.bufferedBytes > maxForwardedBytes,
-		isCounted: i.options.IsCounted, newRowsError: i.newRowsError, isVersionChecked: i.checkVersion != nil,
+		isCounted: i.options.IsCounted, newRowsError: i.newRowsError, isVersionChecked: i.checkVersion != nil, interval: i.interval,
 	}
 }

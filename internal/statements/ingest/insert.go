@@ -112,8 +112,9 @@ type Insert struct {
 	// totalChargedBytes is the expanded size of all rows, including the spilled ones.
 	totalChargedBytes uint64
 
-	relayOutcome      *outcome // Nil unless a replica has answered a relay.
-	otherAttemptError error    // Says that a lost relay or an abandoned attempt may have saved the rows, or may yet do so.
+	relayOutcome      *outcome        // Nil unless a replica has answered a relay.
+	interval          *intervalMember // See JoinInterval.
+	otherAttemptError error           // Says that a lost relay or an abandoned attempt may have saved the rows, or may yet do so.
 
 	// evaluationRefusal is a lack of memory in EvaluateValue, which the reader reports as bad input.
 	evaluationRefusal error

@@ -29,6 +29,7 @@ type Origin struct {
 	TableVersion uint64
 	IsBusy       bool          // The client's connection.
 	WaitTime     time.Duration // For admission on that node.
+	Interval     Interval      `cbor:",omitzero"`
 }
 
 // getKnownShard returns the shard of the insert, or 0 if only its rows will tell.
@@ -85,6 +86,11 @@ func (i *Insert) BeginRelay(admission *Admission) (shardNumber int, origin Origi
 	return i.getKnownShard(), Origin{
 		NodeName: i.service.config.NodeName, TableUUID: i.table.UUID, TableVersion: i.table.Version, IsBusy: admission.isBusy, WaitTime: admission.waitTime,
 	}
+}
+
+// CanRelayImmediately reports whether every replica takes an input that it has not asked for.
+func (i *Insert) CanRelayImmediately() bool {
+	return i.service.config.FormatVersion.Get() >= clusterformat.Version5
 }
 
 // FinishRelay makes Commit return the answer of the replica.

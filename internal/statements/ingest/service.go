@@ -5,7 +5,7 @@
 //	admission.go  waits for memory, and holds a CPU slot while it decodes
 //	charges.go    counts the memory that the insert uses from then on
 //	lanes.go      separates live inserts from backfills
-//	relay.go      hands the undecoded input of a backfill to a replica of its shard, which runs the other stages
+//	relay.go      hands the undecoded input of a backfill to the builder of its shard's next batch, which runs the other stages
 //	rows.go       converts, completes and hashes each batch, and splits it by partition
 //	sink.go       passes the rows of a Null table to its views, whose inserts derived.go gives the same identity
 //	siblings.go   refuses a retry after a change of the views that share a target
@@ -14,6 +14,7 @@
 //	queue.go      saves an insert with a token in another shard while bypass.go finds its home down or slow
 //	forward.go    sends a small insert to the leader of its shard, where more of them meet
 //	combiner.go   groups the inserts that wait for the same shard
+//	interval.go   starts a group of relayed inserts when all that the shard's dispatcher has assigned to it have arrived
 //	save.go       calls shard.Client.Insert for a group, and leaves out the inserts of disconnected clients
 //	build.go      builds one part for each partition of a group
 //	refusal.go    keeps a refusal from ending the deduplication window of a retry
@@ -185,7 +186,10 @@ func New(config Config) (*Service, error) {
 		Shards: config.Shards, Catalog: config.Catalog, FormatVersion: config.FormatVersion, MayHaveOlderInserts: config.MayHaveOlderInserts,
 	})
 	s.lateForwardTimeout = defaultLateForwardTimeout
-	s.combiner = combiner{maxRunningCount: 2 * int(coreCount), saveBatch: s.saveBatch, countIdleCores: s.scheduler.CountIdleSlots, queues: map[queueKey]*queue{}}
+	s.combiner = combiner{
+		maxRunningCount: 2 * int(coreCount), saveBatch: s.saveBatch, countIdleCores: s.scheduler.CountIdleSlots,
+		queues: map[queueKey]*queue{}, intervals: map[intervalKey]*intervalState{},
+	}
 	forwardMethod.Handle(config.PeerServer, s.handleForward)
 	return s, nil
 }

@@ -2,8 +2,10 @@ package relay
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"strings"
 
@@ -17,6 +19,8 @@ import (
 
 const packetBufferBytes = 32 << 10
 
+var errDeclined = errors.New("the origin has to run the insert")
+
 // relayedInsert is an insert that another node has received.
 type relayedInsert struct {
 	*ingest.Insert
@@ -29,33 +33,42 @@ type relayedInsert struct {
 func (r *Relay) handleInsert(ctx context.Context, relayed *request, stream *peer.Stream) error {
 	r.loadBytes.Add(relayed.SizeBytes)
 	defer r.loadBytes.Add(-relayed.SizeBytes)
+	data := &io.LimitedReader{R: stream}
+	if relayed.IsImmediate {
+		data.N = relayed.SizeBytes
+	}
+	result, err := r.runInsert(ctx, relayed, stream, data)
+	if _, err := io.Copy(io.Discard, data); err != nil { // The origin reads only after it has written everything.
+		return err
+	}
+	return sendOutcome(stream, result, err)
+}
+
+// runInsert leaves in data.N the bytes that the origin sends and that were not read.
+func (r *Relay) runInsert(ctx context.Context, relayed *request, stream *peer.Stream, data *io.LimitedReader) (ingest.Result, error) {
 	insert := r.beginInsert(ctx, relayed)
 	if insert == nil {
-		return stream.Send(reply{IsDeclined: true})
+		return ingest.Result{}, errDeclined
 	}
 	defer insert.Abort()
+	defer insert.JoinInterval()()
 	var err error
 	insert.admission, err = r.config.Ingest.Admit(ctx, ingest.AdmissionRequest{Insert: insert.Insert, SizeBytes: relayed.SizeBytes})
 	if err != nil {
-		return sendOutcome(stream, ingest.Result{}, err)
+		return ingest.Result{}, err
 	}
 	defer insert.admission.Release()
-	if err := stream.Send(reply{}); err != nil {
-		return err
-	}
-	if err := stream.Flush(); err != nil {
-		return err
-	}
-	data := &io.LimitedReader{R: stream, N: relayed.SizeBytes}
-	if err := insert.load(insert.admission.NewReader(data)); err != nil || data.N > 0 || !insert.HasRows() {
-		insert.Abort()
-		if _, err := io.Copy(io.Discard, data); err != nil { // The origin reads only after it has written everything.
-			return err
+	if !relayed.IsImmediate {
+		if err := cmp.Or(stream.Send(reply{}), stream.Flush()); err != nil {
+			return ingest.Result{}, err
 		}
-		return stream.Send(reply{IsDeclined: true})
+		data.N = relayed.SizeBytes
 	}
-	result, err := insert.Commit(ctx)
-	return sendOutcome(stream, result, err)
+	if err := insert.load(insert.admission.NewReader(data)); err != nil || data.N > 0 || !insert.HasRows() {
+		return ingest.Result{}, errDeclined
+	}
+	r.costs.recordDecoding(relayed.SizeBytes, insert.admission.GetSlotTime())
+	return insert.Commit(ctx)
 }
 
 func sendOutcome(stream *peer.Stream, result ingest.Result, err error) error {

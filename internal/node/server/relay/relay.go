@@ -1,11 +1,12 @@
-// Package relay passes the undecoded input of an insert to a replica of its shard, where the inserts of all nodes combine.
+// Package relay passes the undecoded input of an insert to the node that builds its shard's next batch, where the inserts of all nodes combine.
 //
-// The origin has authenticated and authorized the client. It asks two replicas for their load, and sends the statement and
-// its session to the less loaded one. That replica waits for admission, and only then asks for the input, so a slow shard
-// holds a backfill back before anything is decoded or buffered there. It then runs the insert as if it had received it.
+// The origin has authenticated and authorized the client. It asks the shard's dispatcher, which is its first replica that answers, for
+// a builder. That is one node for all inserts of a short interval: a replica, or a node of another shard while the replicas are slow.
+// The origin sends it the statement, the session and the input. A loaded builder first waits for admission, and only then asks for the
+// input, so it holds a backfill back before anything is decoded or buffered there. It runs the insert as if it had received it.
 //
-// The replica answers only with success or a retryable error. Otherwise it declines, and the origin runs the insert itself,
-// as it does if the replica is silent. Both attempts have the same identity and table version, so at most one adds rows.
+// The builder answers only with success or a retryable error. Otherwise it declines, and the origin runs the insert itself,
+// as it does if the builder is silent. Both attempts have the same identity and table version, so at most one adds rows.
 package relay
 
 import (
@@ -20,6 +21,7 @@ import (
 	"lodestone.example/lodestone.git/internal/config/auth"
 	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/foundation/insertstage"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/node/engine"
 	"lodestone.example/lodestone.git/internal/replica/peer"
@@ -30,7 +32,8 @@ import (
 // relayTimeout exceeds the timeouts of the replica's insert. It ends a stream that has broken while other calls succeed.
 const relayTimeout = 30 * time.Second
 
-// insertMethod answers with a reply, takes the input unless that declines, and answers with another reply.
+// insertMethod answers with a reply, takes the input unless that declines, and answers with another reply. With
+// request.IsImmediate it takes the input in any case, and omits the first reply.
 var insertMethod = peer.NewStreamMethod[request]("relay.insert")
 
 var (
@@ -56,14 +59,15 @@ type Input struct {
 }
 
 type request struct {
-	Origin     ingest.Origin
-	User       auth.User
-	Database   string
-	Settings   settings.Settings
-	Parameters map[string]string
-	QueryText  string
-	Input      Input
-	SizeBytes  int64
+	Origin      ingest.Origin
+	User        auth.User
+	Database    string
+	Settings    settings.Settings
+	Parameters  map[string]string
+	QueryText   string
+	Input       Input
+	SizeBytes   int64
+	IsImmediate bool `cbor:",omitempty"`
 }
 
 type reply struct {
@@ -74,28 +78,46 @@ type reply struct {
 // Config configures a Relay.
 type Config struct {
 	Topology   *topology.Topology
+	NodeName   string
+	Shard      int // Of which the node is a replica.
 	PeerClient *peer.Client
 	PeerServer *peer.Server // New registers the handlers.
 	Engine     *engine.Engine
 	Ingest     *ingest.Service
-	// FindFasterReplica returns the replica of this node's shard that should build parts in its place, or "".
-	FindFasterReplica func() string
 }
 
 // Relay sends and receives the relayed inserts of one node. It is safe for concurrent use.
 type Relay struct {
 	config   Config
 	replicas replicaMonitor
+	costs    costMeter
 	// loadBytes is the input of the inserts that other nodes have relayed to this one, and that have not ended.
 	loadBytes atomic.Int64
 }
 
 // New returns a relay. It starts no goroutine.
 func New(config Config) *Relay {
-	r := &Relay{config: config, replicas: replicaMonitor{peers: config.PeerClient}}
+	r := &Relay{config: config, replicas: replicaMonitor{peers: config.PeerClient}, costs: costMeter{getDemand: scheduler.Default.GetDemand}}
 	insertMethod.Handle(config.PeerServer, r.handleInsert)
-	loadMethod.Handle(config.PeerServer, r.handleLoad)
+	replicaNames := []string{config.NodeName}
+	for _, replica := range config.Topology.GetReplicas(config.Shard) {
+		if replica.Name != config.NodeName {
+			replicaNames = append(replicaNames, replica.Name)
+		}
+	}
+	shardDispatcher := newDispatcher(replicaNames, r.getStatus, func(nodeName string) (*nodeStatus, error) {
+		return callWithTimeout(statusMethod, config.PeerClient, nodeName, &struct{}{})
+	})
+	loadMethod.Handle(config.PeerServer, func(context.Context, *struct{}) (*int64, error) { return new(r.loadBytes.Load()), nil })
+	statusMethod.Handle(config.PeerServer, func(context.Context, *struct{}) (*nodeStatus, error) { return new(r.getStatus()), nil })
+	assignMethod.Handle(config.PeerServer, func(_ context.Context, request *assignmentRequest) (*assignment, error) {
+		return new(shardDispatcher.assign(request)), nil
+	})
 	return r
+}
+
+func (r *Relay) getStatus() nodeStatus {
+	return nodeStatus{Cost: r.costs.estimateCost(), LoadBytes: r.loadBytes.Load()}
 }
 
 // Send offers the complete input data of insert to a replica, after ingest.Insert.ShouldRelay. session.QueryText must end where
@@ -106,7 +128,11 @@ func (r *Relay) Send(ctx context.Context, insert *ingest.Insert, admission *inge
 	}
 	shardNumber, origin := insert.BeginRelay(admission)
 	startTime := time.Now()
-	nodeName := r.replicas.selectReplica(r.config.Topology.GetReplicas(shardNumber))
+	assigned := r.replicas.selectReplica(r.config.Topology.GetReplicas(shardNumber), &assignmentRequest{
+		TableUUID: origin.TableUUID, SizeBytes: int64(len(data)), OriginName: r.config.NodeName, OriginStatus: r.getStatus(), Latency: r.replicas.getLatency(shardNumber),
+	})
+	nodeName := assigned.NodeName
+	origin.Interval = assigned.Interval
 	admission.RecordStage(insertstage.Select, startTime)
 	if nodeName == "" {
 		unreachableInserts.Inc()
@@ -116,7 +142,7 @@ func (r *Relay) Send(ctx context.Context, insert *ingest.Insert, admission *inge
 	ctx, finishWatch := insert.WatchShard(ctx, shardNumber)
 	answer, hasSentData, err := r.callReplica(ctx, nodeName, &request{
 		Origin: origin, User: session.User, Database: session.Database, Settings: session.Settings, Parameters: session.Parameters,
-		QueryText: session.QueryText, Input: input, SizeBytes: int64(len(data)),
+		QueryText: session.QueryText, Input: input, SizeBytes: int64(len(data)), IsImmediate: assigned.IsImmediate && insert.CanRelayImmediately(),
 	}, data)
 	switch hasFailed := finishWatch(answer.Result.RowCount, err) || errors.Is(err, peer.ErrTransport) || errors.Is(err, peer.ErrNotSent); {
 	case hasFailed && hasSentData:
@@ -128,6 +154,7 @@ func (r *Relay) Send(ctx context.Context, insert *ingest.Insert, admission *inge
 		declinedInserts.Inc()
 	default:
 		answeredInserts.Inc()
+		r.replicas.lastRelays.Store(shardNumber, relayTimes{startTime, time.Now()})
 		insert.FinishRelay(answer.Result, err)
 		isAnswered = true
 	}
@@ -143,8 +170,10 @@ func (r *Relay) callReplica(ctx context.Context, nodeName string, relayed *reque
 		return answer, false, err
 	}
 	defer stream.Close()
-	if err := stream.Receive(&answer); err != nil || answer.IsDeclined {
-		return answer, false, err
+	if !relayed.IsImmediate {
+		if err := stream.Receive(&answer); err != nil || answer.IsDeclined {
+			return answer, false, err
+		}
 	}
 	// The request names the table version that was read before this check, so the insert cannot follow a later DROP PARTITION.
 	if err := clientconn.Check(ctx); err != nil {
