@@ -25,7 +25,7 @@ const (
 	maxScrubPause    = time.Hour
 	// minScrubFileBytes is what a small file costs against the scrub's rate.
 	minScrubFileBytes = 64 << 10
-	// starvedScrubFilePause follows each file while the process waits for CPU time. The rate alone allows 128 small files a second.
+	// starvedScrubFilePause follows each file during a flood of inserts, and while the process waits for CPU time. The rate alone allows 128 small files a second.
 	starvedScrubFilePause = 250 * time.Millisecond
 )
 
@@ -129,7 +129,7 @@ func (h *Host) runScrub(ctx context.Context) {
 		for _, g := range *h.groups.Load() {
 			err := g.verifyFiles(ctx, "", throttle, func(inventory.File, error) {
 				_ = diskbudget.WaitForBytes(ctx, h.budget.ScrubLimiter, minScrubFileBytes) // The next file sees that ctx has ended.
-				if h.isShortOfCPU() {
+				if h.isShortOfCPU() || h.budget.IsBulkIngestActive() {
 					wait.Sleep(ctx, starvedScrubFilePause)
 				}
 			})
