@@ -24,4 +24,4 @@ whose whole stream a forced restore has given up, until it resumes from `system.
 returns only later batches, or if the stream has moved and its first shard loses all of its batches. Kafka views are unchanged.
 
 **Tests.** `TestLaterBatchWaitsForFirst`, which failed on the previous build. The scenario `batch-precedes-first-batch`, in which the first batch is withdrawn after the second was reserved, and the mutation `stream-first-batch`.
-Six tests that began a stream above 0 now declare that.
+Seven tests that began a stream above 0 now declare that.
