@@ -28,6 +28,8 @@ which the check judges as unmarked, because `--from-parts` promises every saved 
 | Store that the operator has kept a part, and approve its replay | It would make the reads complete, but needs a field in tombstones and checkpoints. Not built. |
 | Refuse, as during the pending salvage after `--from-parts` | Chosen. It needs only the lowest epoch of the held files. |
 
+With the refusal, two runs of that seed had no violation, but their timing gave no shard the disaster twice. A third, whose driver was changed to choose shard 1 twice, held moved inserts, and had none either.
+
 **Cost.** Two fields in a reply and one in a report. A shard that has never been forced runs no new check, and `SYSTEM SYNC REPLICA` makes two more confirmations only in one that has.
 In such a shard, any held file stops those statements until an operator decides, also one that a later wipe leaves. A discard needs all three replicas.
 
