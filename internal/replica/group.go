@@ -225,7 +225,7 @@ func (g *group) executeActions(actions replication.Actions) {
 	if actions.SyncFiles {
 		g.startAfterDiskCalls(g.syncFiles)
 	}
-	for _, request := range actions.Registry {
+	if request := actions.Registry; request != nil {
 		g.tasks.start(func(ctx context.Context) {
 			result, err := g.host.registry.Execute(ctx, g.id, request.Transaction, request.Attempt)
 			g.enqueueEvent(func() { g.machine.HandleRegistryResult(request.ID, result, err) })

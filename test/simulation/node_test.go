@@ -61,8 +61,6 @@ type process struct {
 	isConfirming      bool
 	lastCommand       *replication.RestoreCommand
 	registryRequestID uint64 // Of the last request.
-	// outstandingAppendCount counts the attempts without an answer.
-	outstandingAppendCount int
 	voter
 	processFacts
 }
@@ -190,8 +188,8 @@ func (n *node) perform(p *process, actions replication.Actions) {
 			})
 		}
 	}
-	for _, request := range actions.Registry {
-		n.sendToRegistry(p, request)
+	if actions.Registry != nil {
+		n.sendToRegistry(p, *actions.Registry)
 	}
 	for _, envelope := range actions.Messages {
 		n.sendMessage(envelope)

@@ -185,16 +185,9 @@ func (n *node) sendToRegistry(p *process, request replication.RegistryRequest) {
 	isAnswered, transaction, readFaultCount := false, request.Transaction, p.readFaultCount
 	entries := n.oracle.observeProposals(p, transaction)
 	p.registryRequestID = request.ID
-	isPipelined := transaction.Purpose == registry.PurposeAppend && request.Attempt == 0 && p.outstandingAppendCount > 0
-	if transaction.Purpose == registry.PurposeAppend {
-		p.outstandingAppendCount++
-	}
 	answer := func(result registry.Result, err error) {
 		if !isAnswered {
 			isAnswered = true
-			if transaction.Purpose == registry.PurposeAppend {
-				p.outstandingAppendCount--
-			}
 			n.deliver(p, func() { p.machine.HandleRegistryResult(request.ID, result, err) })
 		}
 	}
@@ -204,11 +197,6 @@ func (n *node) sendToRegistry(p *process, request replication.RegistryRequest) {
 	}
 	n.scheduleStep(step{kind: transactionStep, replica: n.replica, transaction: transaction}, n.getLatency(), func() {
 		result := n.executeTransaction(transaction)
-		if isPipelined && result.Succeeded {
-			n.recordCoverage("pipelined append")
-		} else if isPipelined {
-			n.recordCoverage("failed pipelined append")
-		}
 		if transaction.ReadAll && request.ID == p.registryRequestID {
 			n.oracle.observeFullRead(p)
 		}

@@ -174,7 +174,7 @@ func runVoidAfterWithdrawnDequeue(s *script, r1, r2, r3 *node) {
 		s.registry.downUntil[n.replica] = s.now + time.Hour
 	}
 	waitForAttempt := s.startAttempt(s.createInsertInto("2")) // Its entry occupies the writer, so the others stay in the process.
-	s.runFor(registryTimeout + deliveryTime)                  // No append is pipelined behind a repeated one.
+	s.runFor(deliveryTime)
 	for range 2 {
 		r1.submit(&replication.Request{Dequeue: dequeue}, ignoreReply)
 	}

@@ -25,7 +25,7 @@ var requiredOccurrences = []string{
 	"erased", "an old copy", "a replaced one", "lost part", "returned file", "source 0", "source 1", "source 2", "source 3",
 	"fork", "repeated fork", "replay", "detached salvage", "unlogged salvage", "unsaved salvage", "incomplete salvage", "retried salvage", "salvage command",
 	"dropped salvage", "extraction", "void", "survivor", "row given up", "indexed file", "removed part returns",
-	"forced generation", "catalog fork", "adopted catalog", "early commit", "late second copy", "pipelined append", "failed pipelined append",
+	"forced generation", "catalog fork", "adopted catalog", "early commit", "late second copy",
 }
 
 func newSchedule(seed uint64) *world {

@@ -13,8 +13,8 @@ type Actions struct {
 	Journal *JournalWrite
 	// SyncFiles asks to make all renames so far durable, in the background, and then to call HandleFilesSynced.
 	SyncFiles bool
-	// Each of Registry is answered with HandleRegistryResult. They can be executed in any order.
-	Registry []RegistryRequest
+	// Registry is answered with HandleRegistryResult.
+	Registry *RegistryRequest
 	Messages []Envelope
 	Replies  []Reply
 	// CheckFiles asks to report every file that no longer exists, and then to call HandleFilesChecked.

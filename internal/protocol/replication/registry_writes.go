@@ -20,10 +20,6 @@ const (
 	// them the catch-up of the replicas, over confirmationDelayPerGroup times their number, up to maxConfirmationDelay.
 	confirmationDelayPerGroup = 15 * time.Millisecond
 	maxConfirmationDelay      = 10 * time.Second
-	// maxOutstandingWrites bounds the pipeline of appends. It takes them for pipelineDuration, which bounds the delay of a check, a
-	// record or a checkpoint. journal/commit-latency.md has the measurements.
-	maxOutstandingWrites = 4
-	pipelineDuration     = 500 * time.Millisecond
 )
 
 // checkSchedule says when a leader checks the registry, and when it updates the replica records.
@@ -32,7 +28,6 @@ type checkSchedule struct {
 	verifiedAt                      time.Duration // When the last read of all keys ended.
 	confirmAt                       time.Duration // 0 unless a process waits for its confirmation.
 	checkpointStepAt                time.Duration // 0 unless a step of a partial checkpoint has reserved its bytes.
-	pipelineEndsAt                  time.Duration
 	isCheckDue, isVerifyDue         bool
 	// newRaftTerm, unless it is 0, is a term of etcd that the stamp lacks. It was read before newRaftTermRound began.
 	newRaftTerm, newRaftTermRound uint64
@@ -54,7 +49,6 @@ func (g *Group) HandleRegistryChange() {
 func (g *Group) writeRegistry() {
 	l, now, limits := g.leadership, g.clock.Elapsed, &g.config.Limits
 	if g.operation != nil && !g.mayAbandonOperation() {
-		g.pipelineAppend()
 		return
 	}
 	g.operation = nil
@@ -94,40 +88,10 @@ func (g *Group) writeRegistry() {
 	if transaction.Purpose == registry.PurposeRead && !transaction.CountKeys && !g.isReadCheckDue() {
 		return
 	}
-	l.checks.pipelineEndsAt = now + pipelineDuration
-	g.execute(transaction, g.createWriteHandler(transaction, batch, keyCount))
-}
-
-// pipelineAppend sends the queued entries without waiting for the outstanding writes, while those are in their first attempts.
-func (g *Group) pipelineAppend() {
-	l := g.leadership
-	if len(l.proposals.queue) == 0 || g.clock.Elapsed >= l.checks.pipelineEndsAt {
-		return
-	}
-	// Other work waits for the end of the pipeline. An unknown count means that a checkpoint or a deletion is in progress.
-	if _, isCountKnown := l.writer.CountKeys(); !isCountKnown || l.checks.isVerifyDue || g.isConfirmationDue() {
-		return
-	}
-	var last *registryOperation
-	for o, count := g.operation, 1; o != nil; o, count = o.next, count+1 {
-		// The guard of a read would fail if the append overtook it.
-		if last = o; count == maxOutstandingWrites || o.isWaiting || o.request.Attempt > 0 || o.request.Transaction.Purpose == registry.PurposeRead {
-			return
-		}
-	}
-	transaction, batch := l.writer.Begin(), l.proposals.takeQueued(g.config.Limits.MaxBatchBytes)
-	l.writer.AddBatch(transaction, batch)
-	l.writer.Finish(transaction)
-	g.executeAfter(last, transaction, g.createWriteHandler(transaction, batch, 0))
-}
-
-// createWriteHandler returns the function that takes the result of transaction, which appends batch and can expect keyCount keys.
-func (g *Group) createWriteHandler(transaction *registry.Transaction, batch []*manifest.Entry, keyCount int) func(registry.Result, bool) {
-	l := g.leadership
 	readIndexRound := l.readIndexRound
-	return func(result registry.Result, isAmbiguous bool) {
+	g.execute(transaction, func(result registry.Result, isAmbiguous bool) {
 		if !result.Succeeded {
-			if !isAmbiguous { // It was never applied, so no transaction behind it can be.
+			if !isAmbiguous {
 				l.proposals.sentIndex = g.log.getLastIndex()
 			}
 			g.stepDown(registry.ErrGuardChanged.Error(), g.config.Replica)
@@ -145,7 +109,7 @@ func (g *Group) createWriteHandler(transaction *registry.Transaction, batch []*m
 		if transaction.CountKeys && result.KeyCount >= 0 && result.KeyCount != keyCount {
 			l.checks.isVerifyDue = true
 		}
-	}
+	})
 }
 
 // mayAbandonOperation reports whether entries wait behind a slow periodic read. That takes several calls to etcd, so

@@ -53,11 +53,6 @@ func (b *batch) accepts(added request) bool {
 		!slices.ContainsFunc(b.requests, func(other request) bool { return other.prefix == added.prefix })
 }
 
-// isPipelineOf reports whether b has been sent with only a request of the same group as added. That group has decided not to wait.
-func (b *batch) isPipelineOf(added request) bool {
-	return b.isClosed && len(b.requests) == 1 && b.requests[0].prefix == added.prefix && !time.Now().Before(b.alignedUntil)
-}
-
 // executeInBatch is a group commit. An append on an idle node starts at once. The caller
 // that opens a batch sends it. If that call fails, the outcome is unknown for each of its requests.
 func (s *Store) executeInBatch(ctx context.Context, added request, attempt int) (registry.Result, error) {
@@ -65,9 +60,6 @@ func (s *Store) executeInBatch(ctx context.Context, added request, attempt int) 
 	previous := s.lastBatch
 	if previous == nil || !previous.accepts(added) {
 		s.lastBatch = &batch{done: make(chan struct{})}
-	}
-	if previous != nil && previous.isPipelineOf(added) {
-		previous = nil
 	}
 	b := s.lastBatch
 	index := len(b.requests)
@@ -99,8 +91,8 @@ func (s *Store) sendBatch(ctx context.Context, b, previous *batch) {
 	}
 	s.mutex.Lock()
 	b.isClosed = true
-	b.recordStart(time.Now())
 	s.mutex.Unlock()
+	b.recordStart(time.Now())
 	b.results, b.err = s.send(ctx, b.requests, b.attempt)
 }
 
