@@ -104,6 +104,7 @@ type Store struct {
 	suspectedAt  time.Time     // See SuspectMembers.
 	delayedAt    time.Time     // When an attempt last took minTimeout or more.
 	memberStates []memberState
+	leaderSearch leaderSearch
 	// revision is that of the last transaction or full read. A member that reports a lower one is behind.
 	revision int64
 	// lastBatch is the newest batch of appends, which can be open, in flight or done.
@@ -209,6 +210,9 @@ func (s *Store) send(ctx context.Context, requests []request, attempt int) ([]re
 		results, err := runRequests(ctx, s.members[member], requests)
 		if err == nil {
 			s.recordResponse(member, results[0].RaftTerm, results[0].Revision)
+			if requests[0].transaction.Purpose == registry.PurposeAppend && results[0].Succeeded {
+				s.recordWrite(member, results[0].RaftTerm)
+			}
 		}
 		return results, err
 	})
