@@ -32,20 +32,14 @@ The benchmark of etcd is 40 clients with an `etcdstore.Store` each, which append
 | A large part travels to one other replica during its build. | 100,000 rows: from the end of the build to two copies, 30.4 and 30.1 ms fell to 20.3 and 18.3. The build rose from 22.9 and 20.7 ms to 26.7 and 26.5 on the shared cores. | One more copy in memory on that replica, which has up to 64 MiB for this |
 | A backfill waits for a third replica that is behind after its commit, and no longer before it. | That wait was 11 ms on 8 shards of separate machines. Not measured alone. | |
 | Early commits | One round trip for each insert that a follower writes. With 3 ms each way, the median from ticket to reply was 61 ms against 67 in the only quiet pair. Of three pairs beside other load, one was faster and two were slower, as were their builds. | While the leader's copy is late, one insert in a second waits up to 150 ms longer. A writer that loses its leader during the second copy gets code 319, as it would have a moment later. |
-| Up to four appends in flight | The median wait for the previous transaction fell from 5.6 and 13.8 ms to 0, with a limit of three. **The whole commit gained nothing here**: 61 and 60 ms against 82 and 48, because etcd shared the saturated cores and got more transactions. | One transaction for each entry, where entries had shared one while etcd was slow. In an outage of etcd, up to four batches get code 319 instead of one. |
+| Busy nodes send their appends to the leader of etcd. | In a drain of 40 shards, a transaction spent 8.7 ms in the leader, and 13, 15, 21 and 39 ms in the followers, which lost 6, 28, 31 and 52% of their time to other tenants. The benchmark, where no member is slower, showed no gain: 47, 69 and 58 ms against 45, 66 and 62. | The leader's CPU time for each transaction rose from about 0.45 to 0.56 ms, so clusters of over 64 shards do not do it. That bound is an estimate. A frozen leader stalled a drill for 0.60 s against 0.56, and with its zone for 0.94 against 0.79, in one run each. |
 
-The drain's parts have 20,000 to 35,000 rows on 40 shards. Their build is shorter than the round trip in which a replica accepts a prefix, so only parts of about twice that size have one.
+The drain's parts have 20,000 to 35,000 rows on 40 shards. By estimate their build is shorter than the round trip in which a replica accepts a prefix, so only parts of about twice that size have one.
 
-## Why these are safe
+## Why early commits are safe
 
 | Rule | Otherwise | Mutation |
 | --- | --- | --- |
-| An append that was sent before its predecessor's result, and fails its guard, is sent again. | A reordering ends the epoch. | `overtaking-append-is-repeated` |
-| Results are handled in order. | The journal has a gap. | `responses-in-order` |
-| A repeated append that finds the head of a successor was applied. | A lost reply ends the epoch. | `successor-proves-append` |
-| The error of a pipelined append leaves its outcome unknown. | A logged insert is refused. | `pipelined-error-is-ambiguous` |
-| No append follows a read. | The read fails its guard, and a logged insert is refused. I had expected only a needless election. | `no-append-behind-read` |
-| The pipeline ends after 0.5 s. | No check runs under load. | `pipeline-ends` |
 | An early commit needs the leader's copy, and another replica's. | One lost disk leaves a part that no replica has. | `early-commit-needs-copy`, `copies-are-distinct` |
 | It is answered after 50 ms, or at the end of the epoch. | The insert hangs. | `early-commit-times-out`, `early-commit-ends-with-epoch` |
 
@@ -58,13 +52,30 @@ The simulator now fails any schedule that proposes an entry with fewer than two 
 | Option | Result |
 | --- | --- |
 | A time slice of 0.1 ms for all threads, so that a woken one preempts a build | 58 and 53 ms for a commit, against 58 and 41 |
-| Busy nodes send their appends to the leader of etcd. | Benchmark at 1,000 a second: 47, 69 and 58 ms against 45, 66 and 62. The leader's CPU time for each transaction rose from 0.42 to 0.47 ms to 0.53 to 0.60, and the slow runs on 120 machines already had that leader on a slow one. |
+| Up to four appends in flight (f7f5c0d3) | See below. |
 
 | Not built | Reason |
 | --- | --- |
 | Journal an entry while etcd writes it | It breaks invariant 1, from which a restore concludes that a registry behind a journal is damaged. |
 | Append while the parts are still being copied | A crash would leave an entry without rows, which only an operator can void. |
 | The writing follower acknowledges by itself, once the leader has synced. | It saves another round trip for two of three inserts. Every confirmed read would have to wait for entries that the leader has not seen committed. |
+| A starved leader of etcd hands over. | A commit took 125 ms under a leader that lost 34% of its time. But each election drops the writes in flight, and until the stamps are renewed a restart needs all three replicas. |
 | Build before the ticket | The records of a part have fields of the reservation, and a repeated insert changes its rows. |
 | No message that only carries the commit index while an append is in flight | By estimate one of a shard's six messages for an entry, and under 1% of a node's packets |
 | Fewer renames and syncs for a part | On separate machines the reuse of a file took 0.9% of a node's machine, and both syncs of the journal 0.9%. |
+
+## The pipeline of appends
+
+f7f5c0d3 sent an append without waiting for the previous one. Its guard was the head that its predecessor writes, so they applied in order or not at all, and one that had overtaken its predecessor was sent again.
+It has seven scenarios and six mutations, and passed over 20,000 schedules. **It was slower, and is reverted.**
+
+| | With it | Without |
+| --- | --- | --- |
+| 40 shards on separate machines, in rotation within one drain: commit, ms | 98 | 75 |
+| The same: million rows/s | 39.6 | 40.9 |
+| One machine, with a limit of three: median wait for the previous transaction, ms | 0, 0 | 13.8, 5.6 |
+| The same: mean commit, ms | 61, 60 | 82, 48 |
+
+I had expected to save half of etcd's latency, and blamed the saturated cores when one machine showed no gain. Two causes are likely, and neither was measured apart. etcd gets one transaction for each entry. And it keeps no order among the calls of a
+connection: a member that was descheduled starts two at once. One reordering fails every append behind it, which are then repeated one at a time, while new ones join them and fail too. Without a pipeline they would have shared one transaction.
+A second attempt needs an ordered stream into the coordinator, or has to merge the failed appends.
