@@ -40,7 +40,7 @@ A statement that reads a table twice still opens all partitions, because it comp
 | 16 million rows, and a replica that lacks a million: median; p99; slowest | 0.87; 10.2; **13.1 s** | 0.28; 2.3; **2.9 s** |
 | That backlog | Not acknowledged. After 4 minutes the nodes were in the collector and in elections. | Acknowledged after 181 s |
 
-Both larger runs were interrupted before their verification, and the second also has the multiplexed streams and the admission of queries. The TTL check was 3% of both small profiles, and now analyzes 64 partitions at once.
+Both larger runs were interrupted before their verification, and the second also has the multiplexed streams and the admission of queries. The TTL check took 2.4 and 2.6 s of the small profiles. It now analyzes 64 partitions at once, and took 0.2 s in a third, whose slowest dashboard took 2.5 s.
 What remains is mostly the wait for a confirmation, from replicas whose mutex applies entries and selects merges.
 
 ## Lookups in many tiny parts
@@ -52,10 +52,14 @@ The range of a part of 500 rows covers nearly all campaigns, so a raw panel of 3
 | Before | 33.6, 33.3, 30.4 |
 | Dropped: a bloom filter of the key for each part, made by the first lookup | 22.6. Campaigns are drawn by their rows, so many parts do have the key. |
 | A merged copy of the columns in memory, cached like a decoded granule | 32.2. The granules of the next panel evicted each copy. |
-| **That copy, cached like a footer** | **7.1**, of which about half precedes the copies |
+| That copy, cached like a footer. It is built after six lookups, and one at a time. | 7.1, 6.5. About half precedes the copies. |
+| **Built at the second lookup, and up to four at a time** | **4.8** |
 
-The last three also identify the parts of cached states by number. Their handles had made an entry for a day 100 KiB.
-A copy costs about six lookups of its parts, and is built after as many. So parts that are about to be merged cost at most twice as much, and usually get none.
+All but the first also identify the parts of cached states by number. Their handles had made an entry for a day 100 KiB.
+A copy costs about four lookups of its parts. Parts that are merged just after their second lookup therefore cost 2.5 times as much as before, and those of a changing partition seldom get a copy.
+
+The later build looked right in the benchmark, and gained little in a drill with 20 campaign queries a second. Each node had only 13 panels of a month in the profile's 20 s, and they overlapped, so most found the
+one build taken. Those panels took 15.3 CPU-seconds on 7895585f, 11.7 with the later build, and 6.9 with the earlier one, of which 4.0 were the builds. That is one run each, and all rows were verified.
 
 ## The rollup
 

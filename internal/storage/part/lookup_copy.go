@@ -72,12 +72,13 @@ func (c *LookupCopy) Build(ids []schema.ColumnID, rows *column.Block) error {
 		return err
 	}
 	// With a cache of its own, nothing refers to the file once this entry is evicted.
-	file := NewCache(nil, CacheOptions{MaximumMemoryBytes: copyMetadataBytes}).NewFile("a copy of "+c.key.file.path, uint64(rows.RowCount))
+	metadataBytes := min(copyMetadataBytes, 4*len(data))
+	file := NewCache(nil, CacheOptions{MaximumMemoryBytes: int64(metadataBytes)}).NewFile("a copy of "+c.key.file.path, uint64(rows.RowCount))
 	data = bytes.Clone(data) // Without its spare capacity.
 	if err := file.preloadBytes(data); err != nil {
 		return err
 	}
 	c.file.Store(file)
-	growCached(c.key, c, cap(data)+copyMetadataBytes+file.content.Load().firstSegment.measureMemory())
+	growCached(c.key, c, cap(data)+metadataBytes+file.content.Load().firstSegment.measureMemory())
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sync"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -14,8 +13,8 @@ import (
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
-// The range of a tiny file covers nearly all keys, so a lookup opens each one for a few rows or none. Once lookups have spent as long on
-// the same tiny files as a merge of their columns takes, one of them makes that merge in memory: see part.LookupCopy.
+// The range of a tiny file covers nearly all keys, so a lookup opens each one for a few rows or none. A repeated lookup in
+// the same tiny files merges their columns in memory: see part.LookupCopy.
 // journal/fragments.md has the measurements.
 
 const (
@@ -25,14 +24,15 @@ const (
 	// maximumCopyRows and maximumCopyBytes bound the time and the memory of a build.
 	maximumCopyRows  = 1 << 18
 	maximumCopyBytes = 16 << 20
-	// A lookup in one file takes about as long as a build spends on lookupCostRows.
-	lookupCostRows = 128
+	// A copy is built after one lookup of its files, and one more for each rowsPerLookup that they have on average. That is about half
+	// the cost of the build.
+	rowsPerLookup = 512
 	// maximumBuildCount bounds the delay of one scan.
-	maximumBuildCount = 8
+	maximumBuildCount = 16
 )
 
-// copyBuildMutex lets one build run in the process. Its memory counts against no query, so it fails none.
-var copyBuildMutex sync.Mutex
+// copyBuildSlots bounds the builds of the process. Their memory counts against no query, so it fails none.
+var copyBuildSlots = make(chan struct{}, 4)
 
 // addTasksWithCopies adds selected, the tasks for some files of the task whole, with a copy in place of its files. That changes the order of the rows.
 func (w *worker) addTasksWithCopies(whole task, selected []task) {
@@ -59,35 +59,43 @@ func (w *worker) addTasksWithCopies(whole task, selected []task) {
 			selected = selected[1:]
 		}
 		// The copy also has the rows of the files that their ranges have excluded, so it needs the conditions of the partition.
-		if file := w.findCopy(group, rowCount, len(groupTasks)); file != nil {
+		if file := w.findCopy(group, rowCount, groupTasks); file != nil {
 			groupTasks = []task{{file: file, isCopy: true, undecided: whole.undecided, label: groupTasks[0].label}}
 		}
 		w.subtasks, w.copiedFiles = append(w.subtasks, groupTasks...), group
 	}
 }
 
-// findCopy counts a lookup in selectedCount of files, which have rowCount rows. It returns their copy, or nil.
-func (w *worker) findCopy(files []*part.File, rowCount uint64, selectedCount int) *part.File {
-	if len(files) < minimumCopiedFiles || selectedCount < 2 {
+// findCopy counts a lookup in selected, which are tasks for some of files. Those have rowCount rows.
+// It returns their copy, or nil.
+func (w *worker) findCopy(files []*part.File, rowCount uint64, selected []task) *part.File {
+	if len(files) < minimumCopiedFiles || len(selected) < 2 {
 		return nil
 	}
 	columns := slices.SortedFunc(slices.Values(w.Columns), func(a, b plan.SourceColumn) int { return cmp.Compare(a.ID, b.ID) })
 	columns = slices.CompactFunc(columns, func(a, b plan.SourceColumn) bool { return a.ID == b.ID })
 	ids := column.MapSlice(columns, func(c plan.SourceColumn) schema.ColumnID { return c.ID })
 	entry := part.FindLookupCopy(w.Snapshot.Table, files, ids)
-	if entry.GetFile() != nil || entry.ReadCount.Add(int64(selectedCount)) < int64(rowCount)/lookupCostRows+2*int64(len(files)) ||
-		w.buildCount.Load() >= maximumBuildCount || !copyBuildMutex.TryLock() {
+	// A unit with a label will come from the cache of states.
+	if entry.GetFile() != nil || selected[0].label != 0 || entry.ReadCount.Add(int64(len(selected))) <= int64(len(files))+int64(rowCount/rowsPerLookup) ||
+		w.buildCount.Load() >= maximumBuildCount {
 		return entry.GetFile()
 	}
-	defer copyBuildMutex.Unlock()
-	if entry.GetFile() != nil {
+	select {
+	case copyBuildSlots <- struct{}{}:
+		defer func() { <-copyBuildSlots }()
+	default:
+		return nil
+	}
+	if entry.ReadCount.Swap(math.MinInt64) < 0 { // Another scan has begun the build.
 		return entry.GetFile()
 	}
 	w.buildCount.Add(1)
-	// After an error the scan reads the files, and fails only if it needs the rows that have caused it.
-	rows, err := w.readAllRows(files, columns)
-	if (err != nil || rows.RowCount == 0 || entry.Build(ids, rows) != nil) && w.ctx.Err() == nil {
-		entry.ReadCount.Store(math.MinInt64)
+	// After an error the scan reads the files, and fails only if it needs the rows that have caused it. The build is not repeated.
+	if rows, err := w.readAllRows(files, columns); err == nil && rows.RowCount > 0 {
+		_ = entry.Build(ids, rows)
+	} else if w.ctx.Err() != nil {
+		entry.ReadCount.Store(0)
 	}
 	return entry.GetFile()
 }
