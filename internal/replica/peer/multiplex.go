@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -30,6 +32,9 @@ type multiplexer struct {
 	connection *connection
 	transport  sessionTransport
 	incomplete map[uint64]*bytes.Buffer // The chunks received so far, by call ID.
+	// readStarted and readTimer end the wait of the receiving goroutine for the next Read of a stream.
+	readStarted chan struct{}
+	readTimer   *time.Timer
 	// writeTurn has an element while a goroutine writes. Its waiters are served in order. Its holder must write the queue.
 	writeTurn         chan struct{}
 	callerWindowBytes atomic.Int64 // The first window of the callers of streams, which the server can change.
@@ -42,6 +47,7 @@ type multiplexer struct {
 func newMultiplexer(c *connection) *multiplexer {
 	m := &multiplexer{
 		connection: c, transport: c.transport.(sessionTransport), writeTurn: make(chan struct{}, 1),
+		readStarted: make(chan struct{}, 1), readTimer: time.NewTimer(math.MaxInt64),
 		incomplete: map[uint64]*bytes.Buffer{}, streams: map[uint64]*sessionStream{},
 	}
 	m.callerWindowBytes.Store(c.class.getFirstWindowBytes(true))

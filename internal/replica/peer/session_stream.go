@@ -15,6 +15,9 @@ const (
 	maxStreamFrameBytes = batchBytes
 	// progressInterval is how long a large Read waits for the rest of a write that arrives slowly.
 	progressInterval = 20 * time.Millisecond
+	// nextReadTimeout is how long, within one large frame, the receiving goroutine waits for the next Read of a reader that keeps up.
+	// Without that wait it would run ahead, and 90% of a drain's bytes would be copied through the queue.
+	nextReadTimeout = time.Millisecond
 )
 
 var (
@@ -24,7 +27,7 @@ var (
 
 // sessionStream is the transport of one call of a StreamMethod within a session. Closing it costs one frame.
 //
-// The receiving goroutine of the session never waits for a stream: it fills the buffer of a waiting Read, or else a queue.
+// The receiving goroutine of the session fills the buffer of a waiting Read, or else a queue, so a stalled reader does not stop it.
 // Each side sends only up to the offset that the other has allowed, which bounds that queue.
 type sessionStream struct {
 	multiplexer *multiplexer
@@ -59,6 +62,9 @@ type sessionStream struct {
 	targetTime  time.Time // When that Read began to wait.
 	// isFillingTarget says that the receiving goroutine reads into target without mutex, so Read must not return.
 	isFillingTarget bool
+	// isReadExpected says that the reader has just been started, or has received all input, so it will probably call Read soon.
+	isReadExpected bool
+	isReadAwaited  bool // The receiving goroutine waits for the multiplexer's readStarted.
 }
 
 func newSessionStream(m *multiplexer, callID uint64, isServer bool) *sessionStream {
@@ -79,6 +85,9 @@ func (s *sessionStream) Read(buffer []byte) (int, error) {
 	count := s.queue.readBytes(buffer)
 	if count == 0 && !s.hasEndedLocked() {
 		s.target, s.targetBytes, s.targetTime = buffer, 0, time.Now()
+		if s.isReadAwaited {
+			wait.Wake(s.multiplexer.readStarted)
+		}
 		for s.target != nil {
 			s.mutex.Unlock()
 			<-s.readWakeup
@@ -138,7 +147,7 @@ func (s *sessionStream) hasEndedLocked() bool { return s.isClosed || s.remoteErr
 // releaseTargetLocked lets a waiting Read return.
 func (s *sessionStream) releaseTargetLocked() {
 	if s.target != nil {
-		s.target = nil
+		s.target, s.isReadExpected = nil, true
 		wait.Wake(s.readWakeup)
 	}
 }
@@ -156,13 +165,22 @@ func (s *sessionStream) receiveBytes(kind frameKind) error {
 	if limit := max(s.receiveLimit, c.class.getFirstWindowBytes(s.isServer)); s.receivedBytes > limit {
 		return fmt.Errorf("stream %d has received %d bytes, above its limit of %d", s.id, s.receivedBytes, limit)
 	}
+	var waitDeadline time.Time
 	for c.unreadBytes > 0 && !s.hasEndedLocked() {
+		if s.isReadExpected && s.target == nil && c.unreadBytes >= writeBufferBytes && c.class != QueryClass {
+			if waitDeadline.IsZero() {
+				waitDeadline = time.Now().Add(nextReadTimeout)
+			}
+			s.waitForReadLocked(waitDeadline)
+			continue
+		}
+		s.isReadExpected = false
 		if err := s.receivePieceLocked(); err != nil {
 			return err
 		}
 		if s.onInput != nil {
 			s.onInput()
-			s.onInput = nil
+			s.onInput, s.isReadExpected = nil, true
 		}
 	}
 	switch {
@@ -172,6 +190,29 @@ func (s *sessionStream) receiveBytes(kind frameKind) error {
 		s.releaseTargetLocked()
 	}
 	return nil
+}
+
+// waitForReadLocked releases mutex until a Read waits for input, or until deadline. It clears isReadExpected.
+func (s *sessionStream) waitForReadLocked(deadline time.Time) {
+	m := s.multiplexer
+	s.isReadExpected = false
+	timeout := time.Until(deadline)
+	if timeout <= 0 {
+		return
+	}
+	s.isReadAwaited = true
+	s.mutex.Unlock()
+	m.readTimer.Reset(timeout)
+	select {
+	case <-m.readStarted:
+	case <-m.readTimer.C:
+	}
+	s.mutex.Lock()
+	s.isReadAwaited = false
+	select {
+	case <-m.readStarted: // It was sent after the timeout.
+	default:
+	}
 }
 
 // receivePieceLocked makes one read from the connection, during which it releases mutex.
