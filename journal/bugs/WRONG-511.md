@@ -9,7 +9,7 @@
 | `REPLACE PARTITION ... FROM` the copy | Only `INSERT ... SELECT` had the check. | The same check, after the entry that begins the replacement. A later `DELETE` interrupts it. |
 | The `DELETE` ran while the insert read 20 million rows. | The check preceded the read. | It is repeated before the commit, on a confirmed catalog. |
 | The table was itself restored, from an older backup. | The check compared the versions of two tables. | A restored table stores the UUID of the backed-up one, whose versions alone count. |
-| The `DELETE` ran between that second check and the reservation of the insert. | The shard admitted the insert under its own, later version, which the `DELETE` spares. | The insert insists on its version, as one into the source of a view does, and repeats the check before it adopts a later one. |
+| The `DELETE` ran between that second check and the reservation of the insert. | The shard admitted the insert under its own, later version, which the `DELETE` spares. | The insert accepts only a reservation at its version ([HANG-682](HANG-682.md)), and repeats the check before it adopts a later one. |
 
 A `DELETE` that fences the table would also have closed the last case, but would make every concurrent insert plan again.
 

@@ -14,6 +14,6 @@ which no restore applies: requiring it would refuse the copies of each table wit
 
 **What remains.** A backup from before cluster format version 5 lacks that version, so another cluster cannot check the deletes before it.
 
-**Cost.** A copy that descends through the backup of a third table can be refused although it lacks the rows, because `Restored` names only one ancestor. That already held for the target's own deletes.
+The last version alone was not enough: [WRONG-681](WRONG-681.md) replaces it with ranges.
 
 **Tests.** `TestStatementsOnThreeShards/inherited`, `TestDeleteRecordsOfThreeClusters/dropped`.

@@ -110,6 +110,22 @@ func testCopiesIntoRestoredTable(f *fixture) {
 	}
 }
 
+// WRONG-681: no restore of the first backup applies the DELETE under another name, but each applies the next one.
+func testCopyThatLacksEarlierDelete(f *fixture) {
+	f.runStatements("CREATE TABLE skipped.t "+eventColumns, "INSERT INTO skipped.t VALUES (1, 1, 'erased'), (1, 2, 'erased'), (1, 3, 'kept')",
+		"BACKUP TABLE skipped.t TO File('skipped-0')", "RESTORE TABLE skipped.t AS skipped.repaired FROM File('skipped-0')",
+		"DELETE FROM skipped.repaired WHERE id = 1", "EXCHANGE TABLES skipped.t AND skipped.repaired", "DELETE FROM skipped.t WHERE id = 2",
+		"RESTORE TABLE skipped.t AS skipped.early FROM File('skipped-0')")
+	for _, location := range []string{"File('skipped-1')", "File('skipped-2')"} {
+		f.runStatements("BACKUP TABLE skipped.t TO "+location, "DROP TABLE skipped.t", "RESTORE TABLE skipped.t FROM "+location)
+		f.requireError("INSERT INTO skipped.t SELECT * FROM skipped.early", errcode.BadArguments, "restore it again")
+	}
+
+	// A copy from a later backup lacks the rows of both statements.
+	f.runStatements("RESTORE TABLE skipped.t AS skipped.older FROM File('skipped-1')", "ALTER TABLE skipped.older REPLACE PARTITION 1 FROM skipped.t")
+	f.requireResult("SELECT id FROM skipped.older", "3")
+}
+
 // WRONG-569. The second cluster has never had the table with the DELETE.
 func testCopiesAfterDropOfBackedUpTable(origin, second, _ *fixture, _ string) {
 	const copyRows = "INSERT INTO dropped.t SELECT * FROM dropped.early"

@@ -38,6 +38,7 @@ func TestStatementsOnThreeShards(t *testing.T) {
 	f.runSubtest("partitions", testPartitions)
 	f.runSubtest("copies", testCopiesDoNotReturnDeletedRows)
 	f.runSubtest("inherited", testCopiesIntoRestoredTable)
+	f.runSubtest("skipped", testCopyThatLacksEarlierDelete)
 	f.runSubtest("siblings", testRestoredNullTableKnowsDroppedView)
 	f.runSubtest("damage", testDamagedObjects)
 	f.runSubtest("refusals", testRefusals)

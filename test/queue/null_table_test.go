@@ -44,10 +44,7 @@ func TestRowThatMovedBetweenViewsIsNotQueuedAgain(t *testing.T) {
 	f.query("CREATE MATERIALIZED VIEW low TO events AS SELECT batch, id FROM input WHERE id < 5")
 	f.query("CREATE MATERIALIZED VIEW high TO events AS SELECT batch, id FROM input WHERE id >= 5")
 	request := client.Request{Query: "INSERT INTO input FORMAT TSV", Data: []byte("batch\t7\n")}
-	getShard := func(label string) int {
-		return identity.SelectShard(identity.MakeTokenID(schema.ViewScope{Label: label}.MakeToken(request.Token)), shardCount)
-	}
-	for number := 0; number == 0 || getShard("default.high") != homeShard || getShard("default.low") == homeShard; number++ {
+	for number := 0; number == 0 || findViewHome("default.high", request.Token) != homeShard || findViewHome("default.low", request.Token) == homeShard; number++ {
 		request.Token = fmt.Sprint(number)
 	}
 	f.node.MustExecuteWithRetries(t, request)
@@ -60,4 +57,35 @@ func TestRowThatMovedBetweenViewsIsNotQueuedAgain(t *testing.T) {
 	f.startNodes(f.home...)
 	f.requireError(request, errcode.IncorrectData, "have changed since")
 	f.requireResult("SELECT count() FROM events", "1")
+}
+
+// WRONG-680: a retry would not find the queued token of the dropped view, and its successor would store the rows again.
+func TestViewIsReplacedAfterDeliveryOfItsInserts(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.query("CREATE TABLE input AS events ENGINE = Null")
+	f.query("CREATE MATERIALIZED VIEW first TO events AS SELECT batch, id FROM input")
+	f.killHome()
+	request := client.Request{Query: "INSERT INTO input FORMAT TSV", Data: []byte("batch\t7\n")}
+	for number := 0; number == 0 || findViewHome("default.first", request.Token) != homeShard; number++ {
+		request.Token = fmt.Sprint(number)
+	}
+	f.node.MustExecuteWithRetries(t, request)
+	statements := []string{"CREATE MATERIALIZED VIEW second TO events AS SELECT batch, id FROM input", "DROP VIEW first"}
+	for _, statement := range statements {
+		f.requireError(client.Request{Query: statement, Settings: map[string]string{"distributed_ddl_task_timeout": "1"}}, errcode.TableIsReadOnly, "must first be delivered")
+	}
+	f.startNodes(f.home...)
+	for _, statement := range statements {
+		f.query(statement)
+	}
+	f.requireError(request, errcode.IncorrectData, "have changed since")
+	f.requireResult("SELECT count() FROM events", "1")
+
+	// The statement has removed its seal.
+	f.killHome()
+	f.enqueue("later", 1)
+}
+
+func findViewHome(label, token string) int {
+	return identity.SelectShard(identity.MakeTokenID(schema.ViewScope{Label: label}.MakeToken(token)), shardCount)
 }

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -16,8 +17,17 @@ type Restored struct {
 	// Deletes has the DELETE statements that have followed the backup.
 	Deletes     []RestoredDeletes   `json:"deletes,omitempty"`
 	DeleteState RestoredDeleteState `json:"delete_state,omitempty"`
-	// EarlierDeletes has, by the UUID of each table of the lineage, the version of the last DELETE whose rows the backup lacked.
-	EarlierDeletes map[string]uint64 `json:"earlier_deletes,omitempty"`
+	// AppliedDeletes has the DELETE statements of other tables of the lineage whose rows the backup lacked or the restore has removed.
+	AppliedDeletes DeleteSet `json:"applied_deletes,omitempty"`
+}
+
+// DeleteSet has DELETE statements by the UUID of their table. Its ranges are ascending and not adjacent, so only a gap makes it grow.
+type DeleteSet map[string][]DeleteRange
+
+// DeleteRange has the statements of a table that follow the one at the version After, up to that at Last. After is 0 from the first.
+type DeleteRange struct {
+	After uint64 `json:"after,omitempty"`
+	Last  uint64 `json:"last"`
 }
 
 // RestoredDeletes names the records of the deletes of one table and cluster. Their conditions stay in the backup destination.
@@ -55,31 +65,50 @@ func (t *Table) EnforcesRestoredDeletes() bool {
 	return t != nil && len(t.ListOpenDeletes()) > 0 && t.Restored.DeleteState == DeletesEnforced
 }
 
-// HasApplied reports whether the backup or the restore has applied the delete at version of the table with tableUUID.
-// Version orders only the deletes of the backed-up table, because each restored table counts on from its own backup.
-func (r *Restored) HasApplied(tableUUID string, version uint64) bool {
-	if version <= r.Version && (r.SourceUUID == tableUUID || r.SourceUUID == "") || version == r.EarlierDeletes[tableUUID] {
-		return true
+// Add returns the union of s, which it does not modify, and a range of the table with tableUUID.
+func (s DeleteSet) Add(tableUUID string, added DeleteRange) DeleteSet {
+	if added.Last <= added.After {
+		return s
 	}
-	return slices.ContainsFunc(r.Deletes, func(d RestoredDeletes) bool { return d.TableUUID == tableUUID && slices.Contains(d.Versions, version) })
-}
-
-// MapLastDeletes returns the Restored.EarlierDeletes for a backup of t. lastVersion is that of its own last DELETE, or 0.
-func (t *Table) MapLastDeletes(lastVersion uint64) map[string]uint64 {
-	versions := map[string]uint64{}
-	if t.Restored != nil {
-		maps.Copy(versions, t.Restored.EarlierDeletes)
-		for _, d := range t.Restored.Deletes {
-			versions[d.TableUUID] = slices.Max(append([]uint64{versions[d.TableUUID]}, d.Versions...))
+	ranges := append(slices.Clone(s[tableUUID]), added)
+	slices.SortFunc(ranges, func(a, b DeleteRange) int { return cmp.Compare(a.After, b.After) })
+	merged := ranges[:1]
+	for _, next := range ranges[1:] {
+		if last := &merged[len(merged)-1]; next.After <= last.Last {
+			last.Last = max(last.Last, next.Last)
+		} else {
+			merged = append(merged, next)
 		}
 	}
-	if lastVersion != 0 {
-		versions[t.UUID] = lastVersion
+	union := DeleteSet{}
+	maps.Copy(union, s)
+	union[tableUUID] = merged
+	return union
+}
+
+// FindUnappliedDelete returns the version of a statement in required, of the table with tableUUID, that neither the backup nor the restore
+// has applied, or 0. Version orders only the deletes of the backed-up table, because each restored table counts on from its own backup.
+func (r *Restored) FindUnappliedDelete(tableUUID string, required DeleteRange) uint64 {
+	applied := r.AppliedDeletes
+	if r.SourceUUID == tableUUID || r.SourceUUID == "" {
+		applied = applied.Add(tableUUID, DeleteRange{Last: r.Version})
+		// A clone has another history of that table, whose versions can lie within a range.
+		if required.Last > r.Version && !slices.ContainsFunc(r.Deletes, func(d RestoredDeletes) bool {
+			return d.TableUUID == tableUUID && slices.Contains(d.Versions, required.Last)
+		}) {
+			return required.Last
+		}
 	}
-	if len(versions) == 0 {
-		return nil
+	version := required.Last
+	for _, covered := range applied[tableUUID] {
+		if covered.After < required.Last && required.Last <= covered.Last {
+			version = covered.After
+		}
 	}
-	return versions
+	if version <= required.After {
+		return 0
+	}
+	return version
 }
 
 // GetLineageUUID returns the UUID that the table shares with all tables that are restored from it.

@@ -102,9 +102,9 @@ func (x *execution) checkCopiedDeletes(source *schema.Table, target *ddl.Table) 
 	if !isRestoredCopy(source, target.Definition) || x.settings.AllowDeletedRows || x.config.Host.GetFormatVersion() < clusterformat.Version5 {
 		return nil
 	}
-	for _, applied := range x.listAppliedDeletes(source, target) {
-		for _, version := range applied.Versions {
-			if applied.TableUUID != source.UUID && !source.Restored.HasApplied(applied.TableUUID, version) {
+	for tableUUID, ranges := range x.collectAppliedDeletes(source, target) {
+		for _, required := range ranges {
+			if version := source.Restored.FindUnappliedDelete(tableUUID, required); version != 0 && tableUUID != source.UUID {
 				return errcode.New(errcode.BadArguments, "the restored table %s can have rows that the DELETE with mutation_id %010d has removed from %s; "+
 					"restore it again, or set allow_deleted_rows = 1 to return such rows", ddl.GetName(source), version, ddl.GetName(target.Definition))
 			}
@@ -113,30 +113,27 @@ func (x *execution) checkCopiedDeletes(source *schema.Table, target *ddl.Table) 
 	return nil
 }
 
-// listAppliedDeletes returns the DELETE statements whose rows target lacks. Those of a restored target include the ones before its
-// restore, unless source is from a backup of target itself. The catalog has all those before the backup if the backed-up table was
-// in this cluster. A backup of cluster format version 5 names the last one of each earlier table.
-func (x *execution) listAppliedDeletes(source *schema.Table, target *ddl.Table) []schema.RestoredDeletes {
-	listUpTo := func(table *ddl.Table, lastVersion uint64) schema.RestoredDeletes {
-		listed := schema.RestoredDeletes{TableUUID: table.Definition.UUID}
+// collectAppliedDeletes returns the DELETE statements whose rows target lacks. Those of a restored target include the ones before its
+// restore, unless source is from a backup of target itself. A backup before cluster format version 5 names none of those that precede it,
+// but the catalog has them if the backed-up table was in this cluster.
+func (x *execution) collectAppliedDeletes(source *schema.Table, target *ddl.Table) (applied schema.DeleteSet) {
+	addDeletes := func(table *ddl.Table, lastVersion uint64) {
+		var added schema.DeleteRange
 		for _, d := range table.Deletes {
 			if d.Expiry == nil && d.Version <= lastVersion {
-				listed.Versions = append(listed.Versions, d.Version)
+				added.Last = d.Version
 			}
 		}
-		return listed
+		applied = applied.Add(table.Definition.UUID, added)
 	}
-	applied, restored := []schema.RestoredDeletes{listUpTo(target, math.MaxUint64)}, target.Definition.Restored
-	if restored == nil || source.Restored.SourceUUID == target.Definition.UUID {
-		return applied
-	}
-	for _, member := range slices.Concat(x.config.Catalog.GetState().ListLineage(restored.LineageUUID)) {
-		if member.Definition.UUID == restored.SourceUUID {
-			applied = append(applied, listUpTo(member, restored.Version))
+	if restored := target.Definition.Restored; restored != nil && source.Restored.SourceUUID != target.Definition.UUID {
+		applied = restored.AppliedDeletes
+		for _, member := range slices.Concat(x.config.Catalog.GetState().ListLineage(restored.LineageUUID)) {
+			if member.Definition.UUID == restored.SourceUUID {
+				addDeletes(member, restored.Version)
+			}
 		}
 	}
-	for tableUUID, version := range restored.EarlierDeletes {
-		applied = append(applied, schema.RestoredDeletes{TableUUID: tableUUID, Versions: []uint64{version}})
-	}
-	return append(applied, restored.Deletes...)
+	addDeletes(target, math.MaxUint64)
+	return applied
 }

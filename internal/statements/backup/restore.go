@@ -34,7 +34,8 @@ type restoredTable struct {
 	partitionIDs []string
 	deleteKeys   []string
 	// deletes has those of deleteKeys, and those that had not ended in the backed-up table.
-	deletes []schema.RestoredDeletes
+	deletes        []schema.RestoredDeletes
+	appliedDeletes schema.DeleteSet // See schema.Restored.
 	// hasViews says that a view of the statement reads the table. See transferRequest for isUnarchivedOnly.
 	hasViews, isUnarchivedOnly bool
 	// derived, if not nil, has further rows of the views that write to the table.
@@ -134,7 +135,7 @@ func (r *statementRun) planRestore(ctx context.Context, stored *root) (publicati
 				return nil, nil, err
 			}
 			object.StagingName, object.Deletes, tables = restored.stagingName, restored.deletes, append(tables, restored)
-			object.LastDeleteVersion = restored.LastDeleteVersion
+			object.AppliedDeletes = restored.appliedDeletes
 			statements = append(statements, &ddl.StageRestore{Name: restored.stagingName, Source: table.record})
 		}
 		publication.Objects = append(publication.Objects, object)
@@ -159,6 +160,10 @@ func (r *statementRun) planTable(ctx context.Context, stored *root, table *resto
 			return errcode.New(errcode.BackupEntryNotFound, "the backup of %s was limited to other partitions than ID %s", ddl.GetName(record.Definition), id)
 		}
 	}
+	if earlier := record.Definition.Restored; earlier != nil {
+		table.appliedDeletes = earlier.AppliedDeletes
+	}
+	table.appliedDeletes = table.appliedDeletes.Add(record.Definition.UUID, schema.DeleteRange{Last: table.LastDeleteVersion})
 	probes := r.probeDestinations(ctx, record)
 	if !r.AllowsDeletedRows {
 		applied, err := r.listAppliedDeletes(ctx, stored, table.tableBackup, probes)
@@ -167,6 +172,9 @@ func (r *statementRun) planTable(ctx context.Context, stored *root, table *resto
 		}
 		table.deleteKeys = column.MapSlice(applied, func(d *deleteRecord) string { return getDeleteKey(record.Definition, d.Delete) })
 		table.deletes = slices.Concat(record.Definition.ListOpenDeletes(), groupDeletes(r.location.store.Name, applied))
+		for _, d := range applied {
+			table.appliedDeletes = table.appliedDeletes.Add(d.TableUUID, schema.DeleteRange{After: d.PreviousVersion, Last: d.Version})
+		}
 	}
 	return r.assignDestinations(ctx, record, probes)
 }

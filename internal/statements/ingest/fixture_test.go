@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -14,6 +15,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/format"
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -47,6 +49,9 @@ type fakeShard struct {
 	nodeNames []string // The caller of each Insert.
 	// savedPartitions is the Selection.SavedPartitions of every new block.
 	savedPartitions []string
+	// tableVersion is the Selection.TableVersion. beforeBuild, if not nil, can log DDL between the reservation and the commit.
+	tableVersion uint64
+	beforeBuild  func()
 }
 
 // fakeShardClient is one node's view of a fakeShard, whose leader is s1r1.
@@ -89,7 +94,7 @@ func (s *fakeShard) save(ctx context.Context, nodeName string, request shard.Ins
 	for index, block := range request.Blocks {
 		switch hash, isKnown := s.blocks[block.ID]; {
 		case !isKnown:
-			selections = append(selections, shard.Selection{Block: index, SavedPartitions: s.savedPartitions})
+			selections = append(selections, shard.Selection{Block: index, SavedPartitions: s.savedPartitions, TableVersion: s.tableVersion})
 		case block.HasContentOf(manifest.BlockIdentity{ContentHash: hash}):
 			outcomes[index].Duplicate = true
 		default:
@@ -98,6 +103,11 @@ func (s *fakeShard) save(ctx context.Context, nodeName string, request shard.Ins
 	}
 	if len(selections) == 0 {
 		return outcomes
+	}
+	if s.beforeBuild != nil {
+		if s.beforeBuild(); request.IsVersionExact && request.Table.Version < s.tableVersion {
+			return slices.Repeat([]shard.Outcome{{Err: errcode.New(shard.VersionPassed, "the shard is at version %d", s.tableVersion)}}, len(outcomes))
+		}
 	}
 	parts, release, err := request.Build(ctx, selections)
 	if errors.Is(err, insertid.ErrAbsent) {

@@ -55,7 +55,7 @@ func (i *Insert) replan(ctx context.Context, cause error) error {
 	return i.adoptDefinition(table)
 }
 
-// RequireCheckedVersion lets the rows be saved only under a version of the table that precedes a successful check, which reads the catalog of this node.
+// RequireCheckedVersion lets the rows be admitted only under a version of the table that precedes a successful check, which reads the catalog of this node.
 // The caller has made the check for the present version. Each later statement then either precedes another check, or applies to the rows.
 func (i *Insert) RequireCheckedVersion(check func() error) { i.checkVersion = check }
 

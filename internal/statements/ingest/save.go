@@ -115,7 +115,7 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 		case errcode.Is(request.err, errcode.TooFewLiveReplicas) && len(lastSelections) > 0 &&
 			!slices.ContainsFunc(lastSelections, func(selection shard.Selection) bool { return selection.Block == index }):
 			remaining = append(remaining, request) // A duplicate does not depend on the staging of the other requests.
-		case isExact && !request.isForwarded && !request.isQueued() && !request.isVersionChecked && errcode.Is(request.err, shard.VersionPassed):
+		case isExact && !request.isForwarded && !request.isQueued() && errcode.Is(request.err, shard.VersionPassed):
 			remaining = append(remaining, request)
 		}
 	}
@@ -126,9 +126,9 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 }
 
 // isVersionExact reports whether another attempt of the same client request may have saved the rows. A drop forgets their block ID.
-// It also holds for a queued insert, which insertqueue.CanQueuePartition has admitted at one version, and with isVersionChecked.
+// It also holds for a queued insert, which insertqueue.CanQueuePartition has admitted at one version.
 func (r *commitRequest) isVersionExact() bool {
-	return r.isForwarded || r.isQueued() || r.isVersionChecked || errors.Is(r.err, errWindowPassed)
+	return r.isForwarded || r.isQueued() || errors.Is(r.err, errWindowPassed)
 }
 
 // acceptSelection returns nil if the rows are to be written. It runs after the reservation: a DROP PARTITION that follows
@@ -137,6 +137,8 @@ func (r *commitRequest) acceptSelection(selection shard.Selection) error {
 	switch {
 	case r.isAbandoned:
 		return errBypassed
+	case r.isVersionChecked && selection.TableVersion > r.Table.Version: // IsVersionExact would also discard the parts for DDL during their build.
+		return errcode.New(shard.VersionPassed, "the insert was checked at table version %d, and the shard is at version %d", r.Table.Version, selection.TableVersion)
 	case selection.MayBeWritten && selection.Generation != r.Generation:
 		return errWindowPassed
 	case r.isForwarded && selection.Generation > 0:

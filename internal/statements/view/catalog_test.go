@@ -1,11 +1,13 @@
 package view
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
@@ -94,4 +96,25 @@ func TestRollupsWaitForFinalization(t *testing.T) {
 		"CREATE TABLE t (s AggregateFunction(count)) ENGINE = Distributed(main, default, later)": "finalize",
 		"CREATE TABLE t (a UInt8) ENGINE = AggregatingMergeTree ORDER BY a":                      "finalize",
 	})
+}
+
+// WRONG-680: without a seal, an insert can be queued between the delivery and the statement.
+func TestChangeOfSiblingViewsNeedsSealedQueue(t *testing.T) {
+	c := newTestCatalog(t)
+	c.state.DigestKey = "key"
+	c.mustExecute("CREATE TABLE input (a UInt8) ENGINE = Null", "CREATE TABLE target (a UInt8) ORDER BY a",
+		"CREATE MATERIALIZED VIEW low TO target AS SELECT a FROM input WHERE a < 5", "CREATE MATERIALIZED VIEW high TO target AS SELECT a FROM input WHERE a >= 5",
+		"CREATE MATERIALIZED VIEW single ORDER BY a SETTINGS insert_queue = 1 AS SELECT a FROM input", "CREATE TABLE other (a UInt8) ENGINE = Null")
+	target := c.state.FindTable(sql.TableName{Database: "default", Name: "target"}).Definition
+	target.QueueState = schema.QueuePresent // With the setting, the second view would have needed a seal.
+	for statement, expectsSeal := range map[string]bool{
+		"DROP VIEW high": true, "ALTER TABLE low MODIFY QUERY SELECT a FROM input": true, "ALTER TABLE input ADD COLUMN b UInt8": true,
+		"CREATE MATERIALIZED VIEW third TO target AS SELECT a FROM input": true, "ALTER TABLE single MODIFY QUERY SELECT a FROM input WHERE a > 0": false,
+	} {
+		err := c.execute(statement)
+		if needed, isNeeded := errors.AsType[*ddl.QueueDrainNeededError](err); !isNeeded || (needed.SealedPartitionIDs != nil) != expectsSeal {
+			t.Errorf("%s: error %#v, expected a delivery, under a seal: %t", statement, err, expectsSeal)
+		}
+	}
+	c.mustExecute("DROP VIEW single", "CREATE MATERIALIZED VIEW unrelated TO target AS SELECT a FROM other")
 }

@@ -50,10 +50,9 @@ type RestoredObject struct {
 	ViewName sql.TableName
 	// IsArchived says that the target has the rows of this view for all inserts of the backup.
 	IsArchived bool
-	// Deletes becomes schema.Restored.Deletes.
-	Deletes []schema.RestoredDeletes
-	// LastDeleteVersion is that of the last DELETE of Source before the backup, or 0.
-	LastDeleteVersion uint64
+	// Deletes and AppliedDeletes become the fields of schema.Restored.
+	Deletes        []schema.RestoredDeletes
+	AppliedDeletes schema.DeleteSet
 }
 
 func (p *planner) stageRestore(statement *StageRestore) error {
@@ -173,7 +172,7 @@ func (p *planner) putRestoredObject(object RestoredObject) (table *Table, _ erro
 		if p.FormatVersion.Get() >= clusterformat.Version5 {
 			table.Definition.Restored = &schema.Restored{
 				LineageUUID: staged.Restored.LineageUUID, Version: staged.Restored.Version, SourceUUID: source.Definition.UUID, Deletes: object.Deletes,
-				EarlierDeletes: source.Definition.MapLastDeletes(object.LastDeleteVersion),
+				AppliedDeletes: object.AppliedDeletes,
 			}
 		}
 		table.IsTTLSuspended, table.KafkaTopics = source.IsTTLSuspended, source.KafkaTopics

@@ -35,7 +35,7 @@ func (s *State) ListDroppedScopes(view *schema.Table) (dropped []schema.ViewScop
 // listViewScopes returns the scopes of target: those of dropped views, and those of its views in s, recorded or not.
 func (s *State) listViewScopes(target *schema.Table) (dropped, used []schema.ViewScope) {
 	for _, view := range s.ListViewsTo(target.UUID) {
-		if s.FindTableByUUID(view.View.SourceUUID).Definition.Engine == schema.NullEngine {
+		if s.isViewOfNullTable(view) {
 			scope := s.GetViewScope(view)
 			scope.QueryHash = hashViewQuery(view)
 			used = append(used, scope)
