@@ -81,8 +81,9 @@ func TestFilterOnManyPartitionsGivesResultsOfOne(t *testing.T) {
 	runStatements(t, node, "ALTER TABLE scattered MATERIALIZE PROJECTION hours")
 	compareTables()
 	// The last of these hours have expired, and none of the others.
-	runStatements(t, node, "CREATE TABLE expiring (time DateTime) PARTITION BY toStartOfHour(time) ORDER BY time",
+	runStatements(t, node, "CREATE TABLE expiring (time DateTime) PARTITION BY toStartOfHour(time) ORDER BY time SETTINGS ttl_only_drop_parts = 1",
 		"INSERT INTO expiring SELECT now() - if(number < 600, number, number + 100) * 3600 FROM numbers(610)",
 		"ALTER TABLE expiring MODIFY TTL time + INTERVAL 650 HOUR", "ALTER TABLE expiring MATERIALIZE TTL")
-	expectResultOnAll(t, cluster, "SELECT count(), uniqExact(toStartOfHour(time)) FROM expiring", "600 600")
+	expectResultOnAll(t, cluster, "SELECT count() FROM expiring", "600")
+	expectResult(t, node, "SELECT count() FROM system.parts WHERE table = 'expiring' AND active SETTINGS read_scope = 'replica'", "600")
 }
