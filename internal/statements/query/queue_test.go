@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -23,6 +24,7 @@ type fakeQueue struct {
 }
 
 type queueScript struct {
+	mutex      sync.Mutex // Guards lastReport. A cancelled fragment can outlive its statement.
 	lastReport insertqueue.Report
 	waitError  error
 	waitCount  atomic.Int64
@@ -31,6 +33,8 @@ type queueScript struct {
 func (q fakeQueue) ReportQueue(string, uint64) (*insertqueue.Report, error) {
 	report := &insertqueue.Report{Snapshots: map[int]manifest.Position{q.shard: {Epoch: 1, Index: 10}}}
 	if q.shard == 8 {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
 		report.Add(&q.lastReport)
 	}
 	return report, nil
@@ -110,7 +114,9 @@ func TestRestartChecksQueueAgain(t *testing.T) {
 			if x.attempts.Wait(); !x.isMarkedStale() {
 				t.Errorf("%s: the first execution is not stale", name)
 			}
+			script.mutex.Lock()
 			script.lastReport = insertqueue.Report{Barriers: map[int]manifest.Position{8: {Epoch: 1, Index: 10}}}
+			script.mutex.Unlock()
 			for _, node := range c.nodes {
 				node.setIntercept(nil)
 			}
