@@ -25,7 +25,7 @@ Each figure is one run on five shared cores, of a build whose thresholds were lo
 | --- | --- |
 | No discovery: forward to the preferred leader | Rejected. In an outage the forward waits, so the client would get an unknown outcome in place of code 242. |
 | Ask one replica, and the others if it knows no leader | Rejected. In an outage none knows one, and that is when the attempts are most frequent. |
-| Streams inside the session, with flow control | Not built. A forward needs one connection either way, and staging three. |
+| Streams inside the session, with flow control | Not built then. A forward needs one connection either way, and staging three. [Protocol 8 has them](peer-transport.md#streams-within-sessions), with the same counts. |
 | **One replica asks the other two, on the connection that the next request uses** | Chosen, above 48 shards. A smaller cluster soon has all sessions, and asks directly as before. |
 
 The caller asks directly if the delegate fails, is silent for 1 s, or has reached no other replica. **Cost:** a frozen delegate delays a node's discovery by that second until it is suspected.
@@ -60,12 +60,9 @@ These four were not measured one by one. The restore itself needed no change: wi
 With 1,000 queries a second beside a drain on eight-core machines, handshakes were 13% of the profile. Each waiting fragment has a connection, and each cancelled one closes it.
 A node also serves its waiters for a connection in order, so the staging of an insert waited behind every fragment.
 
-At most 128 fragments are now open to one node, which is what the pool keeps, and all other streams get a connection first. The gain was not measured apart from the admission of queries.
-
-| Option not built | Reason |
-| --- | --- |
-| A rate limit on the handshakes of fragments | A query that ends early, as with `LIMIT`, can close its connections. Such queries would be limited to that rate on an idle cluster. |
-| Cancellation through the session, which keeps the connection | It needs an interruptible read beneath TLS, and saves at most those 13% of a state that admission prevents. |
+v0.4 therefore allowed 128 open fragments to one node, and gave all other streams a connection first. It rejected a cancellation that keeps the connection, because that
+"saves at most those 13% of a state that admission prevents". That was a wrong guess: a refusal by one shard cancels the fragments of all others, so the admission caused the handshakes ([HANG-200](bugs/HANG-200.md)).
+[Streams within sessions](peer-transport.md#streams-within-sessions) have replaced both limits. A first small insert into a shard still opens one connection, which its discovery and its forward share (`TestFirstForwardAndItsDiscoveryShareAConnection`).
 
 ## Result
 

@@ -53,6 +53,7 @@ func computeDefaultMemoryMiB(machineMiB int, nodes []config.Node, nodeName strin
 type memoryBudget struct {
 	queryBytes, ingestBytes, partCacheBytes, mergeBytes, journalCacheBytes int64
 	conditionBytes                                                         int64 // Of unfinished deletes.
+	peerInputBytes                                                         int64 // That other nodes have sent for inserts, and no handler has read.
 	writeCacheBytes                                                        int64 // Outside the Go heap.
 	// runtimeBytes is the soft limit of the Go runtime. The rest is left for the write cache, the executable and sockets.
 	runtimeBytes int64
@@ -70,6 +71,7 @@ func divideMemory(totalMiB int) memoryBudget {
 		mergeBytes:        totalBytes / 4,
 		conditionBytes:    totalBytes / 8,
 		journalCacheBytes: totalBytes / 16, // Without cgo, Pebble allocates it on the heap of the Go runtime.
+		peerInputBytes:    totalBytes / 16,
 		runtimeBytes:      totalBytes/8*7 - writeCacheBytes,
 		writeCacheBytes:   writeCacheBytes,
 		maxUnmergedParts:  min(totalMiB*unmergedPartsPerMiB, replication.DefaultMaxUnmergedParts),

@@ -195,7 +195,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	}
 	n.addCleanup(func() { _ = etcd.Close() })
 	n.peerServer = peer.NewServer(peer.ServerConfig{Topology: nodes, NodeName: n.Name, TLS: memberTLS, Logger: n.Logger,
-		HandshakeLimit: n.descriptors.peerHandshakeCount})
+		HandshakeLimit: n.descriptors.peerHandshakeCount, UnreadInputBytes: budget.peerInputBytes})
 	n.peerClient = peer.NewClient(peer.ClientConfig{Topology: nodes, TLS: memberTLS, LocalServer: n.peerServer, OnReplaced: n.reportReplacement})
 	n.addCleanup(n.peerClient.Close)
 	shards := shard.NewClient(nodes, n.peerClient)

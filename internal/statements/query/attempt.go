@@ -191,7 +191,7 @@ func (a *attempt) readRemote(deliveredHashes []uint64) error {
 			}
 		}
 		if message.IsLast {
-			_ = stream.Wait() // It returns the connection to the pool. The result is complete either way.
+			_ = stream.Wait() // It saves the cancellation of the stream. The result is complete either way.
 			return nil
 		}
 		if message.Block != nil {
