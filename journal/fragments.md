@@ -39,8 +39,11 @@ A statement that reads a table twice still opens all partitions, because it comp
 | Dashboards in that drain: median; slowest | 0.53; 2.2 s | 0.22; 1.9 s |
 | 16 million rows, and a replica that lacks a million: median; p99; slowest | 0.87; 10.2; **13.1 s** | 0.28; 2.3; **2.9 s** |
 | That backlog | Not acknowledged. After 4 minutes the nodes were in the collector and in elections. | Acknowledged after 181 s |
+| The same with seed 2, when the machine was less busy: median; p99; slowest | 0.34; 1.1; 1.6 s | 0.13; 1.6; 2.7 s |
+| Time to current of that run; CPU-seconds per million rows | 102 s; 16.2 | 82 s; 12.8 |
 
-Both larger runs were interrupted before their verification, and the second also has the multiplexed streams and the admission of queries. The TTL check took 2.4 and 2.6 s of the small profiles. It now analyzes 64 partitions at once, and took 0.2 s in a third, whose slowest dashboard took 2.5 s.
+**So the reported 14 s were reproduced only once, on starved cores, and the slowest queries are not shown to be faster otherwise.** The larger runs with seed 1 were interrupted before their verification, and those with seed 2
+verified every row. Their later builds also have the multiplexed streams, the admission of queries and the faster write path. The TTL check took 2.4 and 2.6 s of the small profiles. It now analyzes 64 partitions at once, and took 0.2 s in a third, whose slowest dashboard took 2.5 s.
 What remains is mostly the wait for a confirmation, from replicas whose mutex applies entries and selects merges.
 
 ## Lookups in many tiny parts
