@@ -33,6 +33,7 @@ These are single runs on a machine with a load average of about 80 on 32 cores.
 | They did so without bound. | On one shard some answers took 15 s. By reading, redirected fragments never reached the front. | The lead is 3 s. |
 | A queued query was never refused. | The same 8 shards from idle to 1,600 a second: 400 to 550 queries in each queue, and 917 timeouts. | A flood evicts the lowest priorities: no timeout, and 575 answers in place of 81. That run also had warm connections. |
 | Eviction only above the size of a burst | When a drain began, the capacity fell from 600 to 38 a second, and the queue that had been right took 12 s. | Once more than a burst has been offered, the limit is a time. The median became 2.3 s. |
+| Only arrivals were evidence of a flood, and the rate of starts was a moving average. | A burst of 600 a second on 2 shards left 200 in each queue. The highest threshold then stopped all arrivals, and the queues needed 6 s to become short. | A node's own refusals count too, and the budget gives the rate at once. It took 3 s, and the drill was normal 1 s after the burst. |
 | Only the class `bulk` lowered the share. | A slow drain of 4 shards had almost no slot time in `bulk`, and up to a quarter in `live`. | Three tenths of `live` count. The gain was not measured. |
 | Redirects followed the speed of merges alone. | One replica of three had an empty queue, but refused queries for the others' thresholds. | Replicas with a queue compare their delays. The gain was not measured. |
 
@@ -73,6 +74,8 @@ A single client pays nothing, because otherwise a busy machine would limit it to
 | --- | --- | --- |
 | One shard of one-core nodes with the rollup, 1,500 queries a second: time to current, s | 29.3 | 30.8 |
 | 4 shards on 6 cores with the rollup, 600 a second | 22.9 | 26.3 |
+
+Against the build before, on two shards without inserts: 3,000 lookups of one client took 10.4, 11.7 and 12.0 s in place of 11.7, 10.3 and 12.7 s. Of 200 simultaneous scans of 25 ms on each shard, none was refused in two runs, where 8 and 0 had been.
 
 ## Limits
 

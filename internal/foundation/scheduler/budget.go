@@ -68,6 +68,14 @@ func (b *budget) refill(now time.Time) {
 
 func (b *budget) isExhausted() bool { return b.debt > burstTimePerSlot*time.Duration(b.slotCount) }
 
+// getStartInterval returns the mean time between starts that the budget allows, or 0 while it has a burst left.
+func (b *budget) getStartInterval() time.Duration {
+	if !b.isExhausted() {
+		return 0
+	}
+	return time.Duration(float64(b.meanCost) / b.share / float64(b.slotCount))
+}
+
 // areLongQueriesLimited reports whether the work above maxCostPerSlot has lasted too long beside inserts.
 func (b *budget) areLongQueriesLimited() bool {
 	return b.share < 1 && b.totalDebt > totalFactor*burstTimePerSlot*time.Duration(b.slotCount)

@@ -21,8 +21,8 @@ const (
 	burstCount, burstPeriod, burstInterval = 192, time.Second, 2 * time.Second
 	// The threshold rises by 1 for each responseTime of further delay, and for no fewer than minResponseCount queries.
 	responseTime, minResponseCount = 400 * time.Millisecond, 1.5
-	// An arrival stands for at most maxArrivalWeight queries, so that a few high priorities do not turn a burst into a flood.
-	maxArrivalWeight = 16
+	// An arrival stands for at most maxArrivalWeight queries, and a refusal for maxRefusalWeight, so that a few do not turn a burst into a flood.
+	maxArrivalWeight, maxRefusalWeight = 16, 4
 	// maxThreshold admits one query in 3,000.
 	maxThreshold = 8
 	// evictionMargin keeps the random variation of a short queue from evicting queries.
@@ -58,17 +58,17 @@ func (d *overloadDetector) recordStart(now time.Time, hasQueue bool) {
 	d.intervalStartTime, d.hasQueue = now, hasQueue
 }
 
-func (d *overloadDetector) estimateInterval(now time.Time) time.Duration {
-	return max(d.startInterval, now.Sub(d.intervalStartTime)/averageLength, 10*time.Microsecond)
+// estimateStartInterval also asks the budget, because the average is still that of its burst when the queue begins to grow.
+func (s *Scheduler) estimateStartInterval(now time.Time) time.Duration {
+	return max(s.overload.startInterval, now.Sub(s.overload.intervalStartTime)/averageLength, s.budget.getStartInterval(), 10*time.Microsecond)
 }
 
 // update returns how many of the waiting queries must be refused. That is 0 unless a flood has filled the queue before the coordinators
 // knew the threshold, or the rate of starts has fallen. Those queries would keep the threshold at its maximum long after the flood.
-func (d *overloadDetector) update(now time.Time, waitingCount int) (evictionCount int) {
+func (d *overloadDetector) update(now time.Time, waitingCount int, interval time.Duration) (evictionCount int) {
 	if d.threshold = 0; now.Sub(d.lastExcessTime) > burstInterval {
 		d.firstExcessTime, d.offeredCount = now, 0
 	}
-	interval := d.estimateInterval(now)
 	countStarts := func(period time.Duration) float64 { return float64(period) / float64(interval) }
 	isFlood, limit := d.offeredCount > burstCount, max(countStarts(toleratedDelay), floodToleratedCount)
 	if !isFlood {
@@ -87,11 +87,21 @@ func (d *overloadDetector) update(now time.Time, waitingCount int) (evictionCoun
 	return evictionCount
 }
 
+// ReportRefusal is called when this node refuses a statement for a cluster of shardCount shards. The highest threshold leaves hardly any
+// arrivals by which a flood could be told from a burst. The other coordinators probably refuse as many, but that is not certain.
+func (s *Scheduler) ReportRefusal(shardCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.overload.hasExcess {
+		s.overload.offeredCount += float64(min(shardCount, maxRefusalWeight))
+	}
+}
+
 // GetQueueDelay returns an estimate of the time until the last waiting query starts.
 func (s *Scheduler) GetQueueDelay() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return time.Duration(len(s.queries.waiting)) * s.overload.estimateInterval(time.Now())
+	return time.Duration(len(s.queries.waiting)) * s.estimateStartInterval(time.Now())
 }
 
 // GetThreshold returns the least priority that a new query needs on this node. It is 0 without overload.

@@ -64,8 +64,11 @@ func startSimulation(t *testing.T, shardCount int, slotTime time.Duration, hasBa
 }
 
 func (m *simulation) runQuery(priority float64) {
-	ownThreshold := m.nodes[m.queryCount.Add(1)%int64(len(m.nodes))].GetThreshold()
-	arrivalTime, isAdmitted := time.Now(), priority >= max(ownThreshold, math.Float64frombits(m.threshold.Load()))
+	coordinator := m.nodes[m.queryCount.Add(1)%int64(len(m.nodes))]
+	arrivalTime, isAdmitted := time.Now(), priority >= max(coordinator.GetThreshold(), math.Float64frombits(m.threshold.Load()))
+	if !isAdmitted {
+		coordinator.ReportRefusal(len(m.nodes))
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	var fragments sync.WaitGroup
@@ -151,6 +154,22 @@ func TestFloodIsAnsweredAtCapacityAndEnds(t *testing.T) {
 					t.Errorf("%d queries were refused more than %v after the flood", refusedCount, c.recoveryTime)
 				}
 			})
+		})
+	}
+}
+
+// Whatever its rate, the beginning of a flood must not leave a queue that outlasts it.
+func TestShortFloodLeavesNoQueue(t *testing.T) {
+	for _, rate := range []float64{50, 100, 170, 300, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			m := startSimulation(t, 4, 30*time.Millisecond, true)
+			defer m.queries.Wait()
+			m.sendQueries(3, 20*time.Second)
+			m.sendQueries(rate, 5*time.Second)
+			m.sendQueries(1, 5*time.Second)
+			if delay := m.nodes[0].GetQueueDelay(); delay > toleratedDelay {
+				t.Errorf("a queue of %v is left 5 s after %v queries a second", delay, rate)
+			}
 		})
 	}
 }

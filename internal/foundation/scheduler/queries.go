@@ -131,7 +131,7 @@ func (s *Scheduler) startQueries(now time.Time) {
 			close(t.query.dequeued)
 		}
 	}
-	if evictionCount := s.overload.update(now, len(q.waiting)); evictionCount > 0 {
+	if evictionCount := s.overload.update(now, len(q.waiting), s.estimateStartInterval(now)); evictionCount > 0 {
 		for _, t := range slices.SortedFunc(slices.Values(q.waiting), func(a, b *Task) int { return cmp.Compare(a.query.priority, b.query.priority) })[:evictionCount] {
 			t.query.isEvicted = true
 			close(t.query.dequeued)

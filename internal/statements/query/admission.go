@@ -122,6 +122,7 @@ func (e *Executor) admit(admission *Admission, stage string) error {
 	}
 	if admission.Priority < e.GetThreshold() {
 		refusedMetric.WithLabelValues(stage).Inc()
+		e.scheduler.ReportRefusal(e.config.Topology.GetShardCount())
 		return scheduler.ErrOverloaded
 	}
 	admittedMetric.Inc()
