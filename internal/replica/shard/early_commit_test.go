@@ -19,10 +19,10 @@ func TestFollowerCommitsEarlyOnlyIfLeaderAcceptsThat(t *testing.T) {
 	t.Parallel()
 	for _, isAccepted := range []bool{true, false} {
 		network, thirdCopy := peertest.Start(t, 1), make(chan struct{})
-		var holders []manifest.ReplicaSet
+		commits := make(chan manifest.ReplicaSet, 10)
 		shard.SubmitMethod.Handle(network.Servers["s1r1"], func(_ context.Context, call *shard.SubmitRequest) (*replication.Reply, error) {
 			if commit := call.Request.Commit; commit != nil {
-				if holders = append(holders, commit.Holders); commit.Holders != 0 && isAccepted {
+				if commits <- commit.Holders; commit.Holders != 0 && isAccepted {
 					close(thirdCopy)
 					return &replication.Reply{Epoch: 1, Outcome: replication.Refused, LacksSecondCopy: true}, nil
 				}
@@ -52,6 +52,10 @@ func TestFollowerCommitsEarlyOnlyIfLeaderAcceptsThat(t *testing.T) {
 				return []shard.Part{{PartitionID: "1", RowCount: 1, Blocks: []int{0}}}, nil, nil
 			},
 		})[0].Err)
+		var holders []manifest.ReplicaSet
+		for len(commits) > 0 {
+			holders = append(holders, <-commits)
+		}
 		expected := []manifest.ReplicaSet{0}
 		if isAccepted {
 			expected = []manifest.ReplicaSet{manifest.ReplicaSet(0).With(1), 0}
