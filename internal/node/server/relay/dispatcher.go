@@ -28,12 +28,16 @@ const (
 	maxImmediateBytes = 32 << 20
 	// remoteCostFactor applies to a node of another shard, which sends three copies of a part in place of two.
 	remoteCostFactor = 2.2
+	// minCost lets the load of a replica count when it has decoded nothing for long.
+	minCost = 1
 )
 
 // nodeStatus is what a node reports to a dispatcher.
 type nodeStatus struct {
 	Cost      float64 // See costMeter.estimateCost.
 	LoadBytes int64   // See Relay.loadBytes.
+	// IsCutOff says that the node suspects two replicas of the dispatcher's shard. It must not build, because origins can still reach it.
+	IsCutOff bool
 }
 
 type assignmentRequest struct {
@@ -46,7 +50,7 @@ type assignmentRequest struct {
 	Latency time.Duration
 }
 
-// assignment names the node that takes an insert.
+// assignment names the node that takes an insert. NodeName is empty if the dispatcher knows none.
 type assignment struct {
 	NodeName    string
 	Interval    ingest.Interval
@@ -64,7 +68,7 @@ type candidate struct {
 }
 
 func (c *candidate) isAvailable(now time.Time) bool {
-	return now.Sub(c.statusTime) <= maxStatusAge && (!c.isPolling || now.Sub(c.pollTime) <= maxPollDelay)
+	return !c.status.IsCutOff && now.Sub(c.statusTime) <= maxStatusAge && (!c.isPolling || now.Sub(c.pollTime) <= maxPollDelay)
 }
 
 // dispatcher assigns the inserts that are relayed to its shard. One node takes all of an interval, so that they form one batch.
@@ -106,8 +110,11 @@ func (d *dispatcher) assign(request *assignmentRequest) assignment {
 	if !now.Before(d.endTime) || d.intervalBytes+request.SizeBytes > maxIntervalBytes {
 		d.startInterval(now)
 	}
-	d.builder.status.LoadBytes += request.SizeBytes
-	result := assignment{NodeName: d.builder.nodeName, Interval: ingest.Interval{ID: d.intervalID}, IsImmediate: d.builder.status.LoadBytes <= maxImmediateBytes}
+	if d.builder == nil {
+		return assignment{}
+	}
+	result := assignment{NodeName: d.builder.nodeName, Interval: ingest.Interval{ID: d.intervalID}}
+	result.IsImmediate = d.builder.status.LoadBytes+d.intervalBytes+request.SizeBytes <= maxImmediateBytes
 	insertCount := d.insertCounts[request.TableUUID]
 	if insertCount.getValue(now, rateDecayTime)*float64(d.duration)/float64(rateDecayTime) >= minExpectedInsertCount {
 		result.Interval.Duration, result.Interval.RemainingTime = d.duration, d.endTime.Sub(now)
@@ -125,7 +132,7 @@ func (d *dispatcher) recordOrigin(request *assignmentRequest, now time.Time) {
 	if request.Latency > 0 {
 		d.latencySum, d.latencyCount = d.latencySum.add(now, rateDecayTime, float64(request.Latency)), d.latencyCount.add(now, rateDecayTime, 1)
 	}
-	if cost := request.OriginStatus.Cost; cost > 0 && (d.bestOrigin == nil || !d.bestOrigin.isAvailable(now) || cost < d.bestOrigin.status.Cost) {
+	if offer := request.OriginStatus; offer.Cost > 0 && !offer.IsCutOff && (d.bestOrigin == nil || !d.bestOrigin.isAvailable(now) || offer.Cost < d.bestOrigin.status.Cost) {
 		d.bestOrigin = &candidate{nodeName: request.OriginName, status: request.OriginStatus, statusTime: now}
 	}
 }
@@ -147,18 +154,20 @@ func (d *dispatcher) startInterval(now time.Time) {
 	}
 }
 
-// selectBuilder returns the cheapest candidate. Loaders that keep their order wait for the slowest shard of the cluster, so
-// that one passes its builds to other shards. A replica's share of the recent inserts counts against it, because its cost lags.
+// selectBuilder returns the cheapest candidate, or nil without an available replica. Loaders that keep their order wait for the slowest
+// shard of the cluster, so that one passes its builds to other shards. A replica's share of the recent inserts counts against it,
+// because its cost lags. Its load counts only against the other replicas, because they all have one while the shard waits.
 func (d *dispatcher) selectBuilder(now time.Time) (builder *candidate) {
 	d.replicas[0].status, d.replicas[0].statusTime = d.getOwnStatus(), now
-	var leastCost float64
+	var builderCost, leastRank float64
 	for _, replica := range d.replicas {
-		share := replica.assignedBytes.getValue(now, rateDecayTime) / max(d.arrivedBytes.getValue(now, rateDecayTime), 1)
-		if cost := replica.status.Cost * (1 + share); replica.isAvailable(now) && (builder == nil || cost < leastCost) {
-			builder, leastCost = replica, cost
+		cost := replica.status.Cost * (1 + replica.assignedBytes.getValue(now, rateDecayTime)/max(d.arrivedBytes.getValue(now, rateDecayTime), 1))
+		rank := (cost + minCost) * (1 + float64(replica.status.LoadBytes)/maxImmediateBytes)
+		if replica.isAvailable(now) && (builder == nil || rank < leastRank) {
+			builder, builderCost, leastRank = replica, cost, rank
 		}
 	}
-	if origin := d.bestOrigin; origin != nil && origin.isAvailable(now) && origin.status.Cost*remoteCostFactor < leastCost {
+	if origin := d.bestOrigin; origin != nil && origin.isAvailable(now) && origin.status.Cost*remoteCostFactor < builderCost {
 		return origin
 	}
 	return builder

@@ -121,3 +121,27 @@ func TestCostOfUnusedNodeDecays(t *testing.T) {
 		}
 	})
 }
+
+func TestUnusableReplicaGetsNoInserts(t *testing.T) {
+	for name, test := range map[string]struct {
+		own, others  nodeStatus
+		pollError    error
+		expectedName string
+	}{
+		"dispatcher is cut off": {nodeStatus{Cost: 1, IsCutOff: true}, nodeStatus{}, errors.New("timeout"), ""},
+		"replica is cut off":    {nodeStatus{Cost: 9}, nodeStatus{Cost: 1, IsCutOff: true}, nil, "r1"},
+		"inserts do not end":    {nodeStatus{Cost: 9}, nodeStatus{LoadBytes: 30 * maxImmediateBytes}, nil, "r1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				shard := testShard{dispatcher: newDispatcher([]string{"r1", "r2"}, func() nodeStatus { return test.own },
+					func(string) (*nodeStatus, error) { return &test.others, test.pollError })}
+				for _, assigned := range shard.assignInserts(5 * time.Millisecond) {
+					if assigned.NodeName != test.expectedName {
+						t.Fatalf("builder %q, expected %q", assigned.NodeName, test.expectedName)
+					}
+				}
+			})
+		})
+	}
+}

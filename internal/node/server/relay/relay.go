@@ -105,19 +105,27 @@ func New(config Config) *Relay {
 			replicaNames = append(replicaNames, replica.Name)
 		}
 	}
-	shardDispatcher := newDispatcher(replicaNames, r.getStatus, func(nodeName string) (*nodeStatus, error) {
+	getOwnStatus := func() nodeStatus { return r.getStatus(config.Shard) }
+	shardDispatcher := newDispatcher(replicaNames, getOwnStatus, func(nodeName string) (*nodeStatus, error) {
 		return callWithTimeout(statusMethod, config.PeerClient, nodeName, &struct{}{})
 	})
 	loadMethod.Handle(config.PeerServer, func(context.Context, *struct{}) (*int64, error) { return new(r.loadBytes.Load()), nil })
-	statusMethod.Handle(config.PeerServer, func(context.Context, *struct{}) (*nodeStatus, error) { return new(r.getStatus()), nil })
+	statusMethod.Handle(config.PeerServer, func(context.Context, *struct{}) (*nodeStatus, error) { return new(getOwnStatus()), nil })
 	assignMethod.Handle(config.PeerServer, func(_ context.Context, request *assignmentRequest) (*assignment, error) {
 		return new(shardDispatcher.assign(request)), nil
 	})
 	return r
 }
 
-func (r *Relay) getStatus() nodeStatus {
-	return nodeStatus{Cost: r.costs.estimateCost(), LoadBytes: r.loadBytes.Load()}
+// getStatus describes this node as a builder for a shard.
+func (r *Relay) getStatus(shardNumber int) nodeStatus {
+	suspectedCount := 0
+	for _, replica := range r.config.Topology.GetReplicas(shardNumber) {
+		if replica.Name != r.config.NodeName && r.config.PeerClient.IsSuspected(replica.Name) {
+			suspectedCount++
+		}
+	}
+	return nodeStatus{Cost: r.costs.estimateCost(), LoadBytes: r.loadBytes.Load(), IsCutOff: suspectedCount >= 2}
 }
 
 // Send offers the complete input data of insert to a replica, after ingest.Insert.ShouldRelay. session.QueryText must end where
@@ -129,7 +137,8 @@ func (r *Relay) Send(ctx context.Context, insert *ingest.Insert, admission *inge
 	shardNumber, origin := insert.BeginRelay(admission)
 	startTime := time.Now()
 	assigned := r.replicas.selectReplica(r.config.Topology.GetReplicas(shardNumber), &assignmentRequest{
-		TableUUID: origin.TableUUID, SizeBytes: int64(len(data)), OriginName: r.config.NodeName, OriginStatus: r.getStatus(), Latency: r.replicas.getLatency(shardNumber),
+		TableUUID: origin.TableUUID, SizeBytes: int64(len(data)), OriginName: r.config.NodeName,
+		OriginStatus: r.getStatus(shardNumber), Latency: r.replicas.getLatency(shardNumber),
 	})
 	nodeName := assigned.NodeName
 	origin.Interval = assigned.Interval

@@ -65,7 +65,7 @@ func (m *replicaMonitor) probe(nodeName string) error {
 	return err
 }
 
-// selectReplica asks the first replica that is not suspected for an assignment, and the next after a failure or assignmentHedgeDelay.
+// selectReplica asks the first replica that is not suspected for an assignment, and the next after a failure, an empty answer or assignmentHedgeDelay.
 // NodeName is empty if none answers.
 func (m *replicaMonitor) selectReplica(nodes [topology.ReplicaCount]topology.Node, request *assignmentRequest) assignment {
 	replicas := slices.DeleteFunc(nodes[:], func(node topology.Node) bool { return m.peers.IsSuspected(node.Name) })
@@ -92,7 +92,7 @@ func (m *replicaMonitor) selectReplica(nodes [topology.ReplicaCount]topology.Nod
 func (m *replicaMonitor) requestAssignment(nodeName string, request *assignmentRequest) assignment {
 	result, err := callWithTimeout(assignMethod, m.peers, nodeName, request)
 	switch {
-	case errors.Is(err, peer.ErrUnknownMethod) || err == nil && m.peers.IsSuspected(result.NodeName):
+	case errors.Is(err, peer.ErrUnknownMethod) || err == nil && result.NodeName != "" && m.peers.IsSuspected(result.NodeName):
 		return assignment{NodeName: nodeName}
 	case err != nil:
 		return assignment{}
