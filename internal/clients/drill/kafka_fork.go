@@ -1,12 +1,14 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/clients/kafkaload"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 // Fork gives up the newest rows of the first shard by a forced restore. The consumers read their offsets again, and the only
@@ -49,8 +51,15 @@ func (d *kafkaDrill) forkShard(ctx context.Context) error {
 
 // waitForSalvage waits until holder has no file left to salvage, and none that needs an operator.
 func (d *kafkaDrill) waitForSalvage(ctx context.Context, holder *Node) error {
-	if err := d.syncReplicas(ctx, d.options.getTable()); err != nil {
-		return err
+	// A batch is held, and the statement refused, until the consumers have read all of its offsets again.
+	var syncError error
+	if err := waitUntil(ctx, d.options.Timeout, func() (bool, error) {
+		if syncError = d.syncReplicas(ctx, d.options.getTable()); errcode.Is(syncError, errcode.Unfinished) {
+			return false, nil
+		}
+		return syncError == nil, syncError
+	}); err != nil {
+		return cmp.Or(syncError, err)
 	}
 	var supersededCount, heldCount int
 	err := waitUntil(ctx, d.options.Timeout, func() (bool, error) {
