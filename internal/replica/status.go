@@ -80,11 +80,11 @@ func (h *Host) GetStatus(ctx context.Context, request shard.StatusRequest) []sha
 			continue
 		}
 		var status shard.GroupStatus
-		hasLoss := false
-		g.readState(func() { status, hasLoss = g.getStatus(request), g.machine.Manifest().HasLoss() })
+		holdsLostRows := false
+		g.readState(func() { status, holdsLostRows = g.getStatus(request), g.machine.HoldsLostRows() })
 		if !isDiskStalled {
 			status.UnresolvedSalvageCount, isDiskStalled = g.countUnresolvedFiles()
-			status.LacksHeldInserts = hasLoss && status.UnresolvedSalvageCount > 0
+			status.LacksHeldInserts = holdsLostRows && status.UnresolvedSalvageCount > 0
 		}
 		if isDiskStalled {
 			status.StorageError = fmt.Sprintf("the listing of a directory has taken over %v", listingTimeout)

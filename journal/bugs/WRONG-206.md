@@ -31,9 +31,10 @@ which the check judges as unmarked, because `--from-parts` promises every saved 
 With the refusal, two runs of that seed had no violation, but their timing gave no shard the disaster twice. A third, whose driver was changed to choose shard 1 twice, held moved inserts, and had none either.
 
 **Cost.** Two fields in a reply and one in a report. A shard that has never been forced runs no new check, and `SYSTEM SYNC REPLICA` makes two more confirmations only in one that has.
-In such a shard, any held file stops those statements until an operator decides, also one that a later wipe leaves. A discard needs all three replicas.
+In such a shard, a held file from before the loss stops those statements until an operator decides. Later ones did too ([HANG-691](HANG-691.md)). A discard needs all three replicas.
 
 **Left.** The pending files of a replica are known only from its reports. If it is down across an election, results lack the rows that only it has, and have no mark.
+`TestExpectedFailureElectionForgetsPendingSalvage` shows that. A fix has to log whether each replica has finished its salvage. Without an election, [WRONG-690](WRONG-690.md) had the same effect.
 A read with `read_scope = 'replica'` does not notice held inserts in the queue of another shard. `BACKUP` and `FREEZE` omit held inserts, as their documents say.
 
 **Tests.** `TestHeldInsertRefusesStatementsThatNeedEverySavedRow` and `TestSequentialReadWaitsForSalvageOfOtherReplica`, which failed on the previous build,

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,11 +12,14 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
 const (
 	sequentialSetting = " SETTINGS select_sequential_consistency = 1"
 	heldAdvice        = "lodestone salvage list"
+	pendingAdvice     = "salvage is returning rows"
 	inSyncQuery       = "SELECT is_in_sync FROM system.replicas WHERE database || '.' || table = '" + table + "'"
 )
 
@@ -86,9 +90,10 @@ func TestHeldInsertRefusesStatementsThatNeedEverySavedRow(t *testing.T) {
 	}
 }
 
-// The salvage of the returned replica cannot advance while a peer fails to read its discards.
-func TestSequentialReadWaitsForSalvageOfOtherReplica(t *testing.T) {
-	t.Parallel()
+// startWithBlockedSalvage returns a cluster whose first node alone has the batches exclusive. Its salvage cannot advance while
+// a peer fails to read its discards, that is until obstaclePath is removed.
+func startWithBlockedSalvage(t *testing.T) (f *fixture, exclusive []int, obstaclePath string) {
+	t.Helper()
 	f, holder, exclusive := startWithAbsentHolder(t)
 	f.assumeLost(holder, exclusive)
 	f.insertBatches(f.Nodes[1], 1)
@@ -96,18 +101,111 @@ func TestSequentialReadWaitsForSalvageOfOtherReplica(t *testing.T) {
 	reader := f.Nodes[2]
 	f.requireCount(reader, sequentialSetting, len(f.expected)/partitionCount, false) // The operator has given up the other rows.
 
-	directories, err := filepath.Glob(filepath.Join(f.Nodes[1].DataDirectory, "tables", "*", "parts"))
-	require.NoError(t, err)
-	obstaclePath := filepath.Join(filepath.Dir(directories[0]), "discarded.json")
+	obstaclePath = filepath.Join(f.findTableDirectory(f.Nodes[1]), "discarded.json")
 	require.NoError(t, os.Mkdir(obstaclePath, 0o700))
 	f.startNodes(holder)
-	clustertest.WaitUntil(t, "the salvage has failed", func() error {
-		return findText(clustertest.RunCommand(t, "status", "--json", "--config", f.ConfigPath).Stdout, "has not listed the discarded inserts")
-	})
-	requireRefusal(t, reader, countQuery+sequentialSetting+", read_scope = 'replica'", errcode.AllReplicasAreStale, "salvage is returning rows")
+	f.waitForStatusText("has not listed the discarded inserts")
+	requireRefusal(t, reader, countQuery+sequentialSetting+", read_scope = 'replica'", errcode.AllReplicasAreStale, pendingAdvice)
+	return f, exclusive, obstaclePath
+}
 
+func (f *fixture) findTableDirectory(node *clustertest.Node) string {
+	f.t.Helper()
+	directories, err := filepath.Glob(filepath.Join(node.DataDirectory, "tables", "*", "parts"))
+	require.NoError(f.t, err)
+	return filepath.Dir(directories[0])
+}
+
+func TestSequentialReadWaitsForSalvageOfOtherReplica(t *testing.T) {
+	t.Parallel()
+	f, exclusive, obstaclePath := startWithBlockedSalvage(t)
+	reader := f.Nodes[2]
 	require.NoError(t, os.Remove(obstaclePath))
 	f.query(reader, "SYSTEM SYNC REPLICA "+table)
 	f.setExpected(exclusive, true)
 	f.requireContent(reader, f.query(reader, contentQuery+replicaScope))
+}
+
+// It would be correct that the results are marked or refused, as before the election. See journal/bugs/WRONG-206.md.
+func TestExpectedFailureElectionForgetsPendingSalvage(t *testing.T) {
+	t.Parallel()
+	f, exclusive, obstaclePath := startWithBlockedSalvage(t)
+	holder, reader := f.Nodes[0], f.Nodes[2]
+	f.insertBatches(reader, 1) // This entry or the next records that the holder has rejoined.
+	f.waitForStatus(holder, "log_pointer >= "+f.readStatus(reader, "log_pointer"), "1")
+	f.insertBatches(reader, 1)
+	killNodes(f.Nodes...)
+	require.NoError(t, os.Remove(obstaclePath))
+	f.startNodes(f.Nodes[1:]...)
+	f.insertBatches(reader, 1)
+	f.verifyReplicas()
+	for _, settings := range []string{"", sequentialSetting} {
+		f.requireCount(reader, settings, len(f.expected)/partitionCount, false)
+	}
+	f.startNodes(holder)
+	f.setExpected(exclusive, true)
+	f.verifyReplicas()
+}
+
+// The peers cannot store the copies of the held files, and the only replica that has them stops.
+func TestHeldInsertWithoutCopyCountsWhileItsReplicaIsDown(t *testing.T) {
+	t.Parallel()
+	f, holder, exclusive := startWithAbsentHolder(t)
+	f.assumeLost(holder, exclusive)
+	reader := f.Nodes[2]
+	f.query(reader, "ALTER TABLE "+table+" DETACH PARTITION 0")
+	for _, node := range f.Nodes[1:] {
+		path := filepath.Join(f.findTableDirectory(node), "detached")
+		require.NoError(t, errors.Join(os.RemoveAll(path), os.WriteFile(path, nil, 0o600)))
+	}
+	f.startNodes(holder)
+	requireRefusal(t, holder, "SYSTEM SYNC REPLICA "+table, errcode.Unfinished, heldAdvice)
+	requireRefusal(t, reader, countQuery+sequentialSetting, errcode.AllReplicasAreStale, heldAdvice)
+	holder.Kill()
+	requireRefusal(t, reader, countQuery+sequentialSetting, errcode.AllReplicasAreStale, pendingAdvice)
+	if !reader.MustExecuteWithRetries(t, client.Request{Query: countQuery}).Stale {
+		t.Fatalf("the result is not marked, although only %s has the batches %v", holder.Name, exclusive)
+	}
+}
+
+// The forced restore is long over when a wipe leaves the file of an attempt that only the leader had journaled.
+func TestFileFromAfterForcedRestoreRefusesNoRead(t *testing.T) {
+	t.Parallel()
+	f, holder, exclusive := startWithAbsentHolder(t)
+	f.assumeLost(holder, exclusive)
+	// A part of the lost disk stands for that attempt.
+	lostPaths, err := filepath.Glob(filepath.Join(f.findTableDirectory(holder), "parts", "0_*.part"))
+	require.NoError(t, err)
+	var attempt inventory.File
+	for _, path := range lostPaths {
+		if file, _ := inventory.ParseFileName(filepath.Base(path)); file.Min > attempt.Min {
+			attempt = file
+		}
+	}
+	data, err := os.ReadFile(filepath.Join(f.findTableDirectory(holder), "parts", attempt.FileName()))
+	require.NoError(t, errors.Join(err, holder.Erase()))
+	f.startNodes(holder)
+	f.stopMerges()
+	f.insertBatches(holder, 1)
+	f.verifyReplicas()
+	savedPaths := f.listPartPaths(holder, 0)
+	saved, _ := inventory.ParseFileName(filepath.Base(savedPaths[len(savedPaths)-1]))
+	staged := inventory.StagedFile{
+		Ticket: manifest.Ticket{Epoch: saved.Epoch, Sequence: 1000}, Partition: attempt.Partition, RowCount: attempt.RowCount, AttemptIDSum: attempt.AttemptIDSum,
+	}
+	holder.Kill()
+	f.wipeRegistry()
+	f.insertBatches(f.Nodes[1], 1)
+	require.NoError(t, os.WriteFile(filepath.Join(savedPaths[0], "../../salvage/abandoned_"+staged.FileName()), data, 0o600))
+	f.startNodes(holder)
+	for _, node := range f.Nodes {
+		node.WaitForResult(t, "SELECT reason FROM system.detached_parts"+whereTable, "salvage-unlogged")
+	}
+
+	for _, node := range f.Nodes {
+		f.query(node, "SYSTEM SYNC REPLICA "+table)
+		node.WaitForResult(t, inSyncQuery, "1")
+		f.requireContent(node, f.query(node, contentQuery+sequentialSetting))
+	}
+	f.waitForUnmarkedResult()
 }

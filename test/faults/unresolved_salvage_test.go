@@ -55,7 +55,7 @@ func startWithUnloggedFiles(t *testing.T, fileCount int) *fixture {
 	holder, lost, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
 	lagging.Kill()
 	f.insertBatches(holder, 1)
-	holder.SyncBesideHeldInserts(t, "events")
+	f.query(holder, "SYSTEM SYNC REPLICA events")
 	var paths []string
 	for partition := range partitionCount {
 		paths = append(paths, f.listPartPaths(holder, partition)...)

@@ -82,12 +82,6 @@ func (r *runner) repeatSavedBatches(ctx context.Context) error {
 }
 
 func (r *runner) checkFinalRows(ctx context.Context) {
-	// Once a shard has given up rows, any later wipe can leave held inserts, beside which the final reads are refused.
-	if r.local != nil && r.local.dataLossFaultCount > 0 {
-		if err := (operator{r.local, r.faultRandom, r.local.Nodes}).replayOrDiscardHeldInserts(ctx, false); err != nil {
-			r.addFailure(ClusterRecovers, "%v", err)
-		}
-	}
 	if err := errors.Join(r.checkFinalStreams(ctx), r.checkFinalMessages(ctx), r.checkFinalView(ctx), r.checkFinalGrowth(ctx), r.checkFinalDeletes(ctx), r.checkFinalColumns(ctx), r.checkFinalReplacement(ctx)); err != nil {
 		r.addFailure(ClusterRecovers, "%v", err)
 	}

@@ -34,6 +34,11 @@ func (r *runner) waitForDeliveries(ctx context.Context) error {
 		}); err != nil {
 			return err
 		}
+		for _, target := range r.nodes { // A refusal for held inserts hides the errors of the other nodes.
+			if err := r.waitUntil(ctx, func() error { return r.syncBesideHeldInserts(ctx, target, name) }); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/topology"
@@ -33,6 +34,12 @@ func (m *Manifest) GetForcedIndex() uint64 {
 
 // GetLossIndex returns the index of the last forced epoch start or void, or 0.
 func (m *Manifest) GetLossIndex() uint64 { return max(m.GetForcedIndex(), m.VoidedAt) }
+
+// IsEpochAfterLoss reports whether the history has a loss, and has begun epoch with or after the last one. It then has every saved insert of epoch.
+func (m *Manifest) IsEpochAfterLoss(epoch Epoch) bool {
+	index, isFound := slices.BinarySearchFunc(m.Epochs, epoch, func(start Position, epoch Epoch) int { return cmp.Compare(start.Epoch, epoch) })
+	return m.HasLoss() && isFound && epoch >= max(m.ForcedIn, m.RebuiltIn) && m.Epochs[index].Index > m.VoidedAt
+}
 
 // ListRejoinedReplicas returns the replicas that have, according to progress, journaled the last forced epoch start and the last void.
 // Both need --assume-lost for a replica that is down. A void under a running leader starts no epoch.

@@ -16,7 +16,7 @@ const (
 
 // addCompleteness runs on a leader, and adds the present state to the fields MayLackRows, Salvage and LacksRebuiltRows of reply.
 // The last report of an unresponsive replica counts, because its pending files can be the only copies. A replica that has not reported
-// since the loss causes only MayLackRows, because an operator has given up its rows.
+// since the loss causes only MayLackRows, because an operator has given up its rows. Files from after the last loss do not count.
 func (g *Group) addCompleteness(reply *Reply) {
 	state := g.manifest
 	if !state.HasLoss() {
@@ -31,13 +31,17 @@ func (g *Group) addCompleteness(reply *Reply) {
 	for replica := range g.leadership.followers {
 		report, isResponsive := g.leadership.followers[replica].report, g.isResponsive(replica)
 		if replica == g.config.Replica {
-			g.salvage.addToReport(&report)
+			g.salvage.addToReport(&report, state)
 		}
-		if report.SalvageCount > 0 {
+		if report.SalvageCount > 0 && !report.IsSalvageAfterLoss {
 			addFiles(PendingSalvage, report.MinSalvageEpoch)
 		}
-		if report.HasHeldFiles && (isResponsive || replica == g.config.Replica) { // The peers of an unresponsive one have copies.
+		switch {
+		case !report.HasHeldFiles:
+		case isResponsive || replica == g.config.Replica:
 			addFiles(HeldSalvage, report.MinHeldEpoch)
+		case !g.leadership.followers[replica].hasHeldCopies: // No command of an operator reaches these files.
+			addFiles(PendingSalvage, report.MinHeldEpoch)
 		}
 		// A replica moves files to salvage when it applies the loss, so an earlier report does not count them.
 		if isResponsive && (report.Applied.Index < state.GetLossIndex() || state.Excludes(report.Applied)) {
@@ -46,6 +50,23 @@ func (g *Group) addCompleteness(reply *Reply) {
 	}
 	hasAbsentReplica := state.ListRejoinedReplicas(g.leadership.getProgress()) != manifest.AllReplicas
 	reply.MayLackRows = reply.MayLackRows || reply.Salvage != NoSalvage || hasAbsentReplica
+}
+
+// recordHeldCopies runs on a leader after each report, and updates followerProgress.hasHeldCopies.
+func (g *Group) recordHeldCopies() {
+	followers := &g.leadership.followers
+	for replica := range followers {
+		follower := &followers[replica]
+		if !follower.report.HasHeldFiles {
+			follower.hasHeldCopies = false
+			continue
+		}
+		for peer := range followers {
+			if peer != replica && followers[peer].report.HasHeldFiles && g.isResponsive(peer) || g.HoldsLostRows() {
+				follower.hasHeldCopies = true
+			}
+		}
+	}
 }
 
 // getConfirmedReply judges read by the reports that have confirmed it. A salvage that has ended since its start can have written after

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
@@ -22,36 +23,55 @@ func (g *Group) RemoveFile(file inventory.File) bool { return g.inventory.Remove
 // SalvageFile reports that file precedes a delete whose condition is erased.
 func (g *Group) SalvageFile(file inventory.File) { g.inventory.SalvageFile(file) }
 
-// salvageState counts the files in the salvage directory.
+// salvageState describes the files in the salvage directory, and the held files.
 type salvageState struct {
-	pendingCount int
-	minEpoch     manifest.Epoch // Of the files since the directory was last empty.
-	held         HeldFiles
+	pendingCount  int
+	pendingEpochs FileEpochs // Of the files since the directory was last empty.
+	heldEpochs    FileEpochs
 }
 
-// HeldFiles describes the files of a replica with inserts that wait for an operator.
-type HeldFiles struct {
-	HasFiles bool
-	MinEpoch manifest.Epoch
-}
+// FileEpochs holds the distinct epochs of some files, ascending.
+type FileEpochs []manifest.Epoch
 
-// DescribeHeldFiles takes the former names of the files.
-func DescribeHeldFiles(names []string) (held HeldFiles) {
+// Add returns e with the epochs of the files with the given former names.
+func (e FileEpochs) Add(names ...string) FileEpochs {
 	for _, name := range names {
-		if epoch := inventory.ParseEpoch(name); !held.HasFiles || epoch < held.MinEpoch {
-			held = HeldFiles{HasFiles: true, MinEpoch: epoch}
+		epoch := inventory.ParseEpoch(name)
+		if index, isFound := slices.BinarySearch(e, epoch); !isFound {
+			e = slices.Insert(e, index, epoch)
 		}
 	}
-	return held
+	return e
 }
 
-func (s *salvageState) addToReport(report *Report) {
-	report.SalvageCount, report.MinSalvageEpoch = s.pendingCount, s.minEpoch
-	report.HasHeldFiles, report.MinHeldEpoch = s.held.HasFiles, s.held.MinEpoch
+// findLostEpoch returns the lowest of e whose files can have rows that state has given up. Ordinary faults leave files of the others.
+func (e FileEpochs) findLostEpoch(state *manifest.Manifest) (epoch manifest.Epoch, isFound bool) {
+	for _, epoch := range e {
+		if !state.IsEpochAfterLoss(epoch) {
+			return epoch, true
+		}
+	}
+	return 0, false
 }
 
-// SetHeldFiles reports the present held files of the replica.
-func (g *Group) SetHeldFiles(held HeldFiles) { g.salvage.held = held }
+// addToReport takes the manifest at report.Applied.
+func (s *salvageState) addToReport(report *Report, state *manifest.Manifest) {
+	report.SalvageCount, report.MinSalvageEpoch, report.IsSalvageAfterLoss = s.pendingCount, 0, false
+	if s.pendingCount > 0 {
+		_, hasLostEpoch := s.pendingEpochs.findLostEpoch(state)
+		report.MinSalvageEpoch, report.IsSalvageAfterLoss = s.pendingEpochs[0], !hasLostEpoch
+	}
+	report.MinHeldEpoch, report.HasHeldFiles = s.heldEpochs.findLostEpoch(state)
+}
+
+// SetHeldFiles reports the epochs of the present held files of the replica.
+func (g *Group) SetHeldFiles(epochs FileEpochs) { g.salvage.heldEpochs = epochs }
+
+// HoldsLostRows reports whether a held file of the replica can have rows that a forced restore has given up.
+func (g *Group) HoldsLostRows() bool {
+	_, hasLostEpoch := g.salvage.heldEpochs.findLostEpoch(g.manifest)
+	return hasLostEpoch && g.manifest.HasLoss()
+}
 
 // logRejoinedReplicas writes an empty entry if an idle log does not show that a replica has rejoined since a loss.
 // Later leaders, and the salvage of each replica, know that only from the Progress of the last entry.
@@ -66,12 +86,10 @@ func (g *Group) logRejoinedReplicas() {
 // AddSalvageFiles reports files that have entered the salvage directory, by their former names.
 func (g *Group) AddSalvageFiles(names ...string) {
 	s := &g.salvage
-	for _, name := range names {
-		if epoch := inventory.ParseEpoch(name); epoch < s.minEpoch || s.pendingCount == 0 {
-			s.minEpoch = epoch
-		}
-		s.pendingCount++
+	if s.pendingCount == 0 {
+		s.pendingEpochs = nil
 	}
+	s.pendingCount, s.pendingEpochs = s.pendingCount+len(names), s.pendingEpochs.Add(names...)
 }
 
 // CanSalvage reports whether files are pending, and GetSalvageTable returns a table.

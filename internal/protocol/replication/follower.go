@@ -203,7 +203,7 @@ func (g *Group) completeReport(report Report) Report {
 	g.reconcile()
 	g.reportSequence++
 	report.Sequence, report.Gaps = g.reportSequence, g.listGaps()
-	g.salvage.addToReport(&report)
+	g.salvage.addToReport(&report, g.manifest)
 	return report
 }
 

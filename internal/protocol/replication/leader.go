@@ -143,6 +143,7 @@ func (g *Group) handleReport(from int, report *Report) {
 		return
 	}
 	progress.recordReport(report, g.clock.Elapsed)
+	g.recordHeldCopies()
 	if report.IsRejected {
 		wasWaiting := progress.needsSnapshot
 		g.rewind(progress)

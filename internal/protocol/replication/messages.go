@@ -79,8 +79,10 @@ type Report struct {
 	Gaps         []manifest.Range `cbor:"10,keyasint,omitzero"`
 	UnixTime     int64            `cbor:"11,keyasint,omitzero"`
 	SalvageCount int              `cbor:"12,keyasint,omitzero"`
-	HasHeldFiles bool             `cbor:"120,keyasint,omitzero"`
-	MinHeldEpoch manifest.Epoch   `cbor:"125,keyasint,omitzero"`
+	// HasHeldFiles and MinHeldEpoch omit the files from after the last loss. IsSalvageAfterLoss says that SalvageCount has only such.
+	HasHeldFiles       bool           `cbor:"120,keyasint,omitzero"`
+	MinHeldEpoch       manifest.Epoch `cbor:"125,keyasint,omitzero"`
+	IsSalvageAfterLoss bool           `cbor:"126,keyasint,omitzero"`
 
 	// The answer to the appends of Epoch.
 	Epoch          manifest.Epoch `cbor:"13,keyasint,omitzero"`

@@ -22,6 +22,8 @@ type followerProgress struct {
 	isConfirmed bool              // The registry has confirmed this leader since report.Process was first seen.
 	fasterSince time.Duration     // Since when the replica is faster than the leader, or 0.
 	known       manifest.Progress // Outlives the replica's process.
+	// hasHeldCopies says that a peer has had held files too since report.HasHeldFiles was set. The reports of that peer then stand for them.
+	hasHeldCopies bool
 
 	next              uint64 // The index of the next entry to send.
 	needsSnapshot     bool

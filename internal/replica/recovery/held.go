@@ -45,7 +45,7 @@ func (g *Salvager) CountHeldFiles() int { return len(g.listHeldNames()) }
 
 // LoadHeldFiles tells the machine, before its first event, whether any file is held. Its first report could otherwise deny that.
 func (g *Salvager) LoadHeldFiles() {
-	g.reportedHeldFiles = replication.DescribeHeldFiles(g.ListHeldFiles())
+	g.reportedHeldFiles = replication.FileEpochs{}.Add(g.ListHeldFiles()...)
 	g.Machine.SetHeldFiles(g.reportedHeldFiles)
 }
 
@@ -53,12 +53,12 @@ func (g *Salvager) LoadHeldFiles() {
 func (g *Salvager) reportHeldFiles(ctx context.Context) (hasHeldFiles bool) {
 	g.reportMutex.Lock()
 	defer g.reportMutex.Unlock()
-	held := replication.DescribeHeldFiles(g.ListHeldFiles())
-	if held != g.reportedHeldFiles {
+	held := replication.FileEpochs{}.Add(g.ListHeldFiles()...)
+	if !slices.Equal(held, g.reportedHeldFiles) {
 		g.reportedHeldFiles = held
 		_ = g.Group.PostAndWait(context.WithoutCancel(ctx), func() { g.Machine.SetHeldFiles(held) }) // An error means that the group has stopped.
 	}
-	return held.HasFiles
+	return len(held) > 0
 }
 
 // ScheduleReview starts the reviews of the held files, which continue while there are any. It does not block.

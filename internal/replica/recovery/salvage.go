@@ -41,7 +41,7 @@ type Salvager struct {
 	isReviewing  atomic.Bool
 	// reportMutex orders the calls of reportHeldFiles, and guards reportedHeldFiles.
 	reportMutex       sync.Mutex
-	reportedHeldFiles replication.HeldFiles
+	reportedHeldFiles replication.FileEpochs
 
 	// The mutex guards the other fields.
 	lastError             error // Of the last attempt.
