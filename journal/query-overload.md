@@ -54,6 +54,11 @@ A second run had the eviction and the comparison of queues, and a burst of 3,000
 | After the burst, two to six slow nodes with 1 to 4 starts a second kept the threshold of the cluster at 4. | A waiting fragment looks for a shorter queue twice a second. A node whose fragments go elsewhere announces no threshold. |
 | A slow node had passed its builds on, so it saw no backfill and gave queries 1.5 of its 2 slots. | Received parts count too. |
 
+A third run had 12 shards of eight-core nodes with the rollup, and 1,000 queries a second. It answered 983 a second before the drain, and only 150 in it, with a median of 1.7 s. The drain kept 96%, and the nodes were 44% idle.
+The share therefore now rises while more than a quarter of the machine is idle. The two-core nodes had 18% idle in a flood, so it should leave them alone. That change was checked only in the simulation and on one machine.
+There it first counted the CPUs outside the nodes' affinity as idle, and a drain kept 59%. With only their own CPUs, two pairs of runs took 10.8 and 37 s, against 10.8 and 44 s without the change and 7.1 and 24 s without queries, on a very busy machine.
+One shard set the threshold there. Its fragments cost 30 to 100 ms against a median of 15 to 35 ms, and why is not known.
+
 24 nodes on 3 cores each believe that they have two, and their slots are nearly idle while the kernel's run queue grows. The lateness of a timer shows that, and is charged to each query that has company.
 A single client pays nothing, because otherwise a busy machine would limit it to 20 queries a second.
 

@@ -40,15 +40,17 @@ const (
 
 // budget is guarded by Scheduler.mutex.
 type budget struct {
-	slotCount    int
-	updateTime   time.Time
-	share        float64
-	debt         time.Duration // The tokens that the bucket lacks.
-	totalDebt    time.Duration // The same for the second bucket.
-	backfillTime time.Duration // Slot time of inserts, which decays with backfillPeriod.
-	meanCost     time.Duration // Of a query.
-	wakeupDelay  time.Duration // A moving average.
-	overheadTime time.Duration // The sum of AddOverhead.
+	slotCount      int
+	updateTime     time.Time
+	share          float64
+	extraShare     float64 // The part of share that idle cores allow. See idle.go.
+	idleSampleTime time.Time
+	debt           time.Duration // The tokens that the bucket lacks.
+	totalDebt      time.Duration // The same for the second bucket.
+	backfillTime   time.Duration // Slot time of inserts, which decays with backfillPeriod.
+	meanCost       time.Duration // Of a query.
+	wakeupDelay    time.Duration // A moving average.
+	overheadTime   time.Duration // The sum of AddOverhead.
 }
 
 func (b *budget) refill(now time.Time) {
@@ -62,7 +64,7 @@ func (b *budget) refill(now time.Time) {
 	b.backfillTime = time.Duration(float64(b.backfillTime) * math.Exp(-elapsed.Seconds()/backfillPeriod.Seconds()))
 	b.share = idleQueryShare
 	if load := b.backfillTime.Seconds() / backfillPeriod.Seconds() / float64(b.slotCount); load >= minBackfillLoad {
-		b.share = 1 - (1-backfillQueryShare)*min(load/fullBackfillLoad, 1)
+		b.share = min(1-(1-backfillQueryShare)*min(load/fullBackfillLoad, 1)+b.extraShare, 1)
 	}
 }
 

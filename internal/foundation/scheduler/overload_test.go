@@ -239,3 +239,27 @@ func TestLongQueriesYieldSlotsOnlyToInserts(t *testing.T) {
 		})
 	}
 }
+
+// The rest of the machine is busy for otherShare of its time.
+func TestQueriesUseCoresThatBackfillLeavesIdle(t *testing.T) {
+	for otherShare, expectedShare := range map[float64]float64{0.8: backfillQueryShare, 0.25: 0.75 - reservedIdleShare} {
+		synctest.Test(t, func(t *testing.T) {
+			m := startSimulation(t, 1, 2*time.Millisecond, true)
+			defer m.queries.Wait()
+			s, lastTime, lastUsedTime := m.nodes[0], time.Now(), time.Duration(0)
+			s.mutex.Lock()
+			s.measureIdleShare = func() (float64, bool) {
+				usedTime := 2 * s.GetLoad(ShortQuery).UsedTime // With the overhead.
+				queryShare := (usedTime - lastUsedTime).Seconds() / time.Since(lastTime).Seconds() / simulatedSlotCount
+				lastTime, lastUsedTime = time.Now(), usedTime
+				return max(1-otherShare-queryShare, 0), true
+			}
+			s.mutex.Unlock()
+			m.sendQueries(1000, 10*time.Second)
+			latencies, _ := m.sendQueries(1000, 5*time.Second)
+			if share := float64(len(latencies)) * 0.004 / 5 / simulatedSlotCount; math.Abs(share-expectedShare) > 0.03 {
+				t.Errorf("queries have used %.2f of the cores beside %.2f, expected %.2f", share, otherShare, expectedShare)
+			}
+		})
+	}
+}

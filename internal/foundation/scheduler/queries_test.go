@@ -147,3 +147,19 @@ func TestReceivedPartsLowerShareOfQueries(t *testing.T) {
 		})
 	}
 }
+
+func TestIdleMeterNeedsTwoSamples(t *testing.T) {
+	if _, err := readIdleMeter(); err != nil {
+		t.Skip("the measurement needs /proc")
+	}
+	var meter idleMeter
+	if _, isKnown := meter.measureIdleShare(); isKnown {
+		t.Error("the first sample has a result")
+	}
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		if share, isKnown := meter.measureIdleShare(); isKnown && share <= 1 {
+			return
+		}
+	}
+	t.Error("no later sample has a share of at most 1")
+}

@@ -32,12 +32,20 @@ const (
 )
 
 // Default schedules the cores of this process.
-var Default = New(cores.Count())
+var Default = newDefault()
+
+func newDefault() *Scheduler {
+	s := New(cores.Count())
+	s.measureIdleShare = new(idleMeter).measureIdleShare
+	return s
+}
 
 // Scheduler grants slots to workers. It is safe for concurrent use.
 type Scheduler struct {
 	slotCount      int
 	abandonedCount atomic.Int64 // See RegisterWorker.
+	// measureIdleShare is optional. It is called without mutex, while isSamplingIdle is set.
+	measureIdleShare func() (share float64, isKnown bool)
 
 	mutex   sync.Mutex // Also guards the fields of each Task.
 	classes [classCount]classState
@@ -45,11 +53,12 @@ type Scheduler struct {
 	// virtualTime follows the least virtualTime of the classes that have work. It never decreases.
 	virtualTime time.Duration
 	// timerTime is when the timer is due, or zero. It detects blocked workers, starts queries and measures the wakeup delay.
-	timerTime  time.Time
-	partCounts []int // The running ReportMergeBacklog calls, sorted.
-	queries    queryQueue
-	budget     budget
-	overload   overloadDetector
+	timerTime      time.Time
+	partCounts     []int // The running ReportMergeBacklog calls, sorted.
+	isSamplingIdle bool
+	queries        queryQueue
+	budget         budget
+	overload       overloadDetector
 }
 
 type classState struct {
@@ -99,6 +108,7 @@ func (s *Scheduler) GetDemand() float64 {
 func (s *Scheduler) dispatch(now time.Time) {
 	heldCounts := s.chargeWorkers(now)
 	s.budget.refill(now)
+	s.startIdleSample(now)
 	s.startQueries(now)
 	heldCount, hasWaiters := 0, len(s.queries.waiting) > 0 || now.Sub(s.queries.lastStartTime).Abs() < samplingPeriod
 	for _, class := range s.rankClasses() {
