@@ -6,10 +6,10 @@
 from each other for 0.2 s, the leader was killed, and the registry was wiped. The shard restored itself and had every saved row. The old leader then held three attempts that only it had journaled,
 and sequential reads were refused until an operator decided. That happened in 2 of 2 clusters, within two rounds. Two clusters that had never been forced set such files aside as `unsaved`, and refused nothing.
 
-**Cause.** A loss stays in the manifest for ever, and any pending or held file counted beside it, whatever its age. The history check had shown this, and had been changed to resolve held inserts before its final reads.
+**Cause.** A loss stays in the manifest for ever, and any pending or held file counted beside it, whatever its age.
 
 **Fix.** A replica omits from its report the files of each epoch that its history has begun with or after the last loss. The history has every saved insert of such an epoch, as in a shard that was never forced.
-The replica tests each epoch, because the lowest one does not show whether a higher one is of another branch. The history check no longer resolves inserts before its final reads.
+The replica tests each epoch, because the lowest one does not show whether a higher one is of another branch.
 With the fix, both clusters held such inserts, and answered unmarked in all four rounds.
 
 **Cost.** One flag in a report.

@@ -81,7 +81,22 @@ func (r *runner) repeatSavedBatches(ctx context.Context) error {
 	return nil
 }
 
+// isEveryNodeInSync reports whether the status says so. Only a held insert from before a loss of rows makes a node incomplete.
+func (r *runner) isEveryNodeInSync(ctx context.Context) bool {
+	status, err := readStatus(ctx, r.nodes[0])
+	return err == nil && !slices.ContainsFunc(r.nodes, func(target *node) bool {
+		return status.Shards[target.Shard-1].Nodes[target.Replica].State != inSyncState
+	})
+}
+
 func (r *runner) checkFinalRows(ctx context.Context) {
+	// A staged file from before a void is held once its ticket ends, which can be after the disaster. The final reads are then refused.
+	// Other held inserts stay, because a replay would hide the loss of a saved one.
+	if r.local != nil && r.local.dataLossFaultCount > 0 && !r.isEveryNodeInSync(ctx) {
+		if err := (operator{r.local, r.faultRandom, r.local.Nodes}).replayOrDiscardHeldInserts(ctx, false); err != nil {
+			r.addFailure(ClusterRecovers, "%v", err)
+		}
+	}
 	if err := errors.Join(r.checkFinalStreams(ctx), r.checkFinalMessages(ctx), r.checkFinalView(ctx), r.checkFinalGrowth(ctx), r.checkFinalDeletes(ctx), r.checkFinalColumns(ctx), r.checkFinalReplacement(ctx)); err != nil {
 		r.addFailure(ClusterRecovers, "%v", err)
 	}
@@ -155,21 +170,39 @@ type registryState struct {
 	fetchedBytes uint64
 }
 
-// waitForEqualDigests returns the state of each node, once all are in sync and each shard has one digest
+// checkTablesInSync returns nil if the permanent tables of target are in sync, except for held inserts.
+func (r *runner) checkTablesInSync(ctx context.Context, target *node) error {
+	text, err := r.sendStatement(ctx, target, Statement{Kind: Maintenance,
+		Text: "SELECT table FROM system.replicas WHERE database = '" + r.database + "' AND table LIKE 'table%' AND NOT is_in_sync"})
+	if err != nil {
+		return err
+	}
+	for name := range strings.FieldsSeq(text) {
+		if _, err := r.sendStatement(ctx, target, Statement{Kind: Maintenance, Text: "SYSTEM SYNC REPLICA " + r.database + "." + name}); !isRefusedForHeldInserts(err) {
+			return errors.Join(fmt.Errorf("%s of %s is not in sync", name, target.Name), err)
+		}
+	}
+	return nil
+}
+
+// waitForEqualDigests returns the state of each node, once all pass checkTablesInSync and each shard has one digest
 // for each table.
 func (r *runner) waitForEqualDigests(ctx context.Context) (states []registryState, err error) {
 	query := fmt.Sprintf(`SELECT registry_digest, fetched_bytes FROM system.replicas
-		WHERE database = '%s' AND table LIKE 'table%%' AND is_in_sync AND registry_digest != '' ORDER BY table`, r.database)
+		WHERE database = '%s' AND table LIKE 'table%%' AND registry_digest != '' ORDER BY table`, r.database)
 	err = r.waitUntil(ctx, func() error {
 		states = make([]registryState, len(r.nodes))
 		for index, target := range r.nodes {
+			if err := r.checkTablesInSync(ctx, target); err != nil {
+				return err
+			}
 			text, err := r.sendStatement(ctx, target, Statement{Kind: Maintenance, Text: query})
 			if err != nil {
 				return err
 			}
 			state, fields := &states[index], strings.Fields(text)
 			if len(fields) != 2*len(r.tables) {
-				return fmt.Errorf("%s has the in-sync replicas %q, expected %d", target.Name, text, len(r.tables))
+				return fmt.Errorf("%s has the registry digests %q, expected %d", target.Name, text, len(r.tables))
 			}
 			for row := range slices.Chunk(fields, 2) {
 				fetchedBytes, err := strconv.ParseUint(row[1], 10, 64)

@@ -1,0 +1,12 @@
+# TEST-693: the history check waited for `is_in_sync` beside an insert that was held late
+
+**Found by** a model that wrote none of the code: `history -disasters parts -duration 70s -round-duration 10s -writers 8 -seed 7012`.
+
+**Cause.** Two attempts were staged before a void, and their tickets stayed open. They can have voided rows, so they were held when the next election ended the tickets.
+That was the wipe of the final restores, 23 s later. Since [WRONG-206](WRONG-206.md), `is_in_sync` is 0 beside them, and the wait for equal digests timed out.
+
+**Fix.** That wait also accepts a table for which `SYSTEM SYNC REPLICA` names held inserts. The statement does so only once the replica is otherwise in sync, which is what the column meant before.
+
+**Wrong guess.** I had removed the operator's last decision on held inserts, taking [HANG-691](HANG-691.md) for its only cause. It is back, but does not run while every node is in sync.
+
+**Left.** A cluster can be `HEALTHY` after a void, and refuse sequential reads from a later election until an operator decides.
