@@ -1,11 +1,13 @@
-# TEST-693: the history check waited for `is_in_sync` beside an insert that was held late
+# TEST-693: the history check did not end beside inserts that a void had held
 
-**Found by** a model that wrote none of the code: `history -disasters parts -duration 70s -round-duration 10s -writers 8 -seed 7012`.
+**Found by** a model that wrote none of the code: `history -disasters parts -duration 70s -round-duration 10s -writers 8 -seed 7012`, and `-disasters holder` with seed 7013.
 
 **Cause.** Two attempts were staged before a void, and their tickets stayed open. They can have voided rows, so they were held when the next election ended the tickets.
-That was the wipe of the final restores, 23 s later. Since [WRONG-206](WRONG-206.md), `is_in_sync` is 0 beside them, and the wait for equal digests timed out.
+That was the wipe of the final restores, 23 s later. Since [WRONG-206](WRONG-206.md), `is_in_sync` is 0 beside them, and the wait for equal digests timed out. So did the final `INSERT ... SELECT` of a retry.
+In the other run, the sequential reads that count the voided rows were refused beside held inserts, while the third replica was still down.
 
 **Fix.** That wait also accepts a table for which `SYSTEM SYNC REPLICA` names held inserts. The statement does so only once the replica is otherwise in sync, which is what the column meant before.
+The operator decides before the final retries too. The count falls back to a default read, which the check judges as unmarked.
 
 **Wrong guess.** I had removed the operator's last decision on held inserts, taking [HANG-691](HANG-691.md) for its only cause. It is back, but does not run while every node is in sync.
 

@@ -41,6 +41,7 @@ func (r *runner) checkFinalState(ctx context.Context) {
 			r.addFailure(ClusterRecovers, "%v", err)
 		}
 		defer r.local.startSupervisor(ctx)()
+		r.resolveLateInserts(ctx)
 	}
 	if err := r.repeatSavedBatches(ctx); err != nil {
 		r.addFailure(ClusterRecovers, "%v", err)
@@ -89,14 +90,18 @@ func (r *runner) isEveryNodeInSync(ctx context.Context) bool {
 	})
 }
 
-func (r *runner) checkFinalRows(ctx context.Context) {
-	// A staged file from before a void is held once its ticket ends, which can be after the disaster. The final reads are then refused.
-	// Other held inserts stay, because a replay would hide the loss of a saved one.
+// resolveLateInserts precedes final statements that need every saved row. A staged file from before a void is held once its ticket ends,
+// which can be after the disaster. Held inserts that refuse no read stay, because a replay would hide the loss of a saved one.
+func (r *runner) resolveLateInserts(ctx context.Context) {
 	if r.local != nil && r.local.dataLossFaultCount > 0 && !r.isEveryNodeInSync(ctx) {
 		if err := (operator{r.local, r.faultRandom, r.local.Nodes}).replayOrDiscardHeldInserts(ctx, false); err != nil {
 			r.addFailure(ClusterRecovers, "%v", err)
 		}
 	}
+}
+
+func (r *runner) checkFinalRows(ctx context.Context) {
+	r.resolveLateInserts(ctx)
 	if err := errors.Join(r.checkFinalStreams(ctx), r.checkFinalMessages(ctx), r.checkFinalView(ctx), r.checkFinalGrowth(ctx), r.checkFinalDeletes(ctx), r.checkFinalColumns(ctx), r.checkFinalReplacement(ctx)); err != nil {
 		r.addFailure(ClusterRecovers, "%v", err)
 	}

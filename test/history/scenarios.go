@@ -295,7 +295,12 @@ func (d *activeDataLossFault) loseParts(ctx context.Context) error {
 	}
 	err := r.visitReplicas(d.targets[:1], func(target *node, source *table) error { // These reads show the exact loss.
 		request := Read{Table: source.name, LastBatch: math.MaxUint32, Shard: target.Shard, IsSequential: true}
-		return r.waitUntil(ctx, func() error { return r.sendRead(ctx, target, request).getError() })
+		return r.waitUntil(ctx, func() error {
+			err := r.sendRead(ctx, target, request).getError()
+			// No discard is possible without the holder. Check judges the marked result of a default read like an unmarked one.
+			request.IsSequential = request.IsSequential && !isRefusedForHeldInserts(err)
+			return err
+		})
 	})
 	d.waitForClients(ctx)
 	return errors.Join(err, d.replicas[2].Launch())
