@@ -50,7 +50,7 @@ built parts of about 100,000 rows, and was current without a merge.
 
 - **Live inserts are not relayed.** Ten a second do not meet in a shard either, and a relay adds three round trips. A flow is relayed from 2 MiB in half a second.
 - **The replica asks for the input after its admission.** Otherwise 400 waiting inserts would hold 276 MB of its socket buffers.
-- **The less loaded of two replicas.** With a random one, the slowest replica would collect the connections and limit the shard to three times its rate. Asking all three for
+- **The less loaded of two replicas,** until [a dispatcher](time-to-current.md#one-builder-for-each-interval) replaced that. With a random one, the slowest replica would collect the connections and limit the shard to three times its rate. Asking all three for
   admission and withdrawing from two would bind later, but needs a table of permits with an expiry. It was not built. [A slow replica](slow-replicas.md) now also yields to a faster one.
 - **The replica declines whatever is unusual:** bad input, a conflict, another table version, no rows. The origin has kept the input and runs the ordinary path, so
   errors and identities need no second implementation.

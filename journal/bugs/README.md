@@ -79,7 +79,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-201](LOSS-201.md): The insert queue acknowledges a token with other values, and its rows stay outside the table
 - [LOSS-202](LOSS-202.md): A replaced process counted again after its peers had restarted
 - [LOSS-203](LOSS-203.md): A DELETE in a test cluster applied to later restores of the original backups
-- [LOSS-204](LOSS-204.md): A failed first batch of a stream leaves no gap
+- [LOSS-204](LOSS-204.md): A failed first batch of a stream left no gap
 - [LOSS-205](LOSS-205.md): An incremental backup succeeded on a damaged base
 - [LOSS-206](LOSS-206.md): A truncation of Kafka's log went unnoticed after SKIP STREAM or a forced restore
 - [LOSS-207](LOSS-207.md): Two lost journals could fork a shard whose checkpoint was partial
@@ -258,6 +258,10 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-575](WRONG-575.md): A default that was added to a view's target gave equal times different days
 - [WRONG-576](WRONG-576.md): A retry doubled a row that a new default of its Null table had moved to another view
 - [WRONG-578](WRONG-578.md): The upgrade changes a default of a view's target that reads a time through another default
+- [WRONG-650](WRONG-650.md): The drill printed 19778 for "bytes fetched / bytes lacked"
+- [WRONG-680](WRONG-680.md): A retry doubles the rows that a replaced view of a Null table has queued
+- [WRONG-681](WRONG-681.md): A copy that has applied only the last DELETE returns the rows of an earlier one
+- [WRONG-690](WRONG-690.md): A held insert without a copy stopped counting when its replica went down
 
 ## Crashes and failed guards
 
@@ -293,6 +297,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [CRASH-304](CRASH-304.md): Erased values, parameters and passwords were disclosed
 - [CRASH-408](CRASH-408.md): The registration of a replaced node ended its successor
 - [CRASH-475](CRASH-475.md): RESTORE after many finished deletes ended all three replicas
+- [CRASH-651](CRASH-651.md): The drill's generators ran out of memory when the cluster fell behind
 
 ## Work that stopped
 
@@ -346,6 +351,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [late-append-after-handover](../late-append-after-handover.md): A late append undid a handover
 - [HANG-200](HANG-200.md): A flood of queries stops inserts
 - [HANG-201](HANG-201.md): The simulated operator omitted the flag that the status named
+- [HANG-207](HANG-207.md): Exports delay inserts, and overload refuses the queries of DDL
 - [HANG-300](HANG-300.md): Queries with long IN lists stop inserts
 - [HANG-301](HANG-301.md): A large aggregation waits for one frozen replica without a timeout
 - [HANG-302](HANG-302.md): Concurrent inserts into a Null table deadlock on memory
@@ -368,6 +374,10 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-521](HANG-521.md): A clean Kafka election paused a view that had been created while stopped
 - [HANG-540](HANG-540.md): After a void, salvage waited for the replica that was assumed lost
 - [HANG-565](HANG-565.md): A large table refuses an ordinary DELETE or ADD COLUMN
+- [HANG-620](HANG-620.md): Scrapes of the nodes stalled the writes of etcd
+- [HANG-682](HANG-682.md): A large copy from a restored table never ends beside other DDL
+- [HANG-691](HANG-691.md): Once a shard had been forced, an ordinary wipe stopped its sequential reads
+- [HANG-700](HANG-700.md): A dispatcher that is cut off from its shard takes every relayed insert
 
 ## Other broken promises
 
@@ -461,6 +471,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [TEST-22](TEST-22.md): Two fault tests missed their set-up on a starved machine
 - [TEST-201](TEST-201.md): The history check accepts an acknowledged conflict
 - [TEST-476](TEST-476.md): The copy of a paused process exited instead of the original
+- [TEST-692](TEST-692.md): The Kafka drill failed while its consumers read a held batch again
+- [TEST-693](TEST-693.md): The history check did not end beside inserts that a void had held
 
 ## Suspected faults
 
