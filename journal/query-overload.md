@@ -85,7 +85,7 @@ Against the build before, on two shards without inserts: 3,000 lookups of one cl
 ## Limits
 
 - A flood whose queries all differ in shape refuses those of every user alike.
-- An admitted query waits for 1 to 3 s under overload. Queries of a second each wait far longer, and hold up short ones.
+- An admitted query waits for 1 to 3 s under overload. Queries of a second each wait far longer. Up to 63 of them delay no lookup ([HANG-710](bugs/HANG-710.md)), and more do ([HANG-711](bugs/HANG-711.md)).
 - The costs of messages are constants, not measurements.
 - The first second of a flood is admitted as a burst. On 24 nodes that share 3 cores, a step to 16 times the capacity delayed some inserts by 5.8 s.
-- `numbers()` and system tables are outside the queue and the budget.
+- `numbers()` and system tables are outside the queue and the budget, and the coordinator's steps outside the slots ([HANG-712](bugs/HANG-712.md)).

@@ -58,6 +58,8 @@ func (d *overloadDetector) recordStart(now time.Time, hasQueue bool) {
 	d.intervalStartTime, d.hasQueue = now, hasQueue
 }
 
+func (d *overloadDetector) isFlood() bool { return d.offeredCount > burstCount }
+
 // estimateStartInterval also asks the budget, because the average is still that of its burst when the queue begins to grow.
 func (s *Scheduler) estimateStartInterval(now time.Time) time.Duration {
 	return max(s.overload.startInterval, now.Sub(s.overload.intervalStartTime)/averageLength, s.budget.getStartInterval(), 10*time.Microsecond)
@@ -70,7 +72,7 @@ func (d *overloadDetector) update(now time.Time, waitingCount int, interval time
 		d.firstExcessTime, d.offeredCount = now, 0
 	}
 	countStarts := func(period time.Duration) float64 { return float64(period) / float64(interval) }
-	isFlood, limit := d.offeredCount > burstCount, max(countStarts(toleratedDelay), floodToleratedCount)
+	isFlood, limit := d.isFlood(), max(countStarts(toleratedDelay), floodToleratedCount)
 	if !isFlood {
 		limit = max(limit, minToleratedCount, min(toleratedCount, countStarts(toleratedCountDelay)))
 	}

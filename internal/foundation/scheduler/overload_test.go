@@ -158,6 +158,42 @@ func TestFloodIsAnsweredAtCapacityAndEnds(t *testing.T) {
 	}
 }
 
+// Queries of a second arrive faster than they end, but too slowly for a flood, and each client has a timeout.
+func TestOverloadOfLongQueriesFinishesSomeAndRefusesOthers(t *testing.T) {
+	for _, rate := range []time.Duration{3, 8} {
+		synctest.Test(t, func(t *testing.T) {
+			const clientTimeout, onsetDuration, measuredDuration = 15 * time.Second, 45 * time.Second, time.Minute
+			s, random, startTime := New(2), rand.New(rand.NewPCG(1, 2)), time.Now()
+			var answeredCount atomic.Int64
+			var queries sync.WaitGroup
+			for ; time.Since(startTime) < onsetDuration+measuredDuration; time.Sleep(time.Second / rate) {
+				priority, isMeasured := random.ExpFloat64(), time.Since(startTime) >= onsetDuration
+				if priority < s.GetThreshold() {
+					s.ReportRefusal(1)
+					continue
+				}
+				queries.Go(func() {
+					ctx, cancel := context.WithTimeout(t.Context(), clientTimeout)
+					defer cancel()
+					if err := runQuery(ctx, s, time.Now(), priority, time.Second, 0); isMeasured && err == nil {
+						answeredCount.Add(1)
+					} else if isMeasured && ctx.Err() != nil {
+						t.Errorf("error %v, expected a refusal before the timeout of the client", err)
+					}
+				})
+			}
+			if queries.Wait(); answeredCount.Load() < 110 {
+				t.Errorf("%d queries were answered at %d a second, expected about 120", answeredCount.Load(), rate)
+			}
+			time.Sleep(timeoutResetDelay + time.Second)
+			startLongQueries(t, s, 2*minActiveQueries, 0)
+			if time.Sleep(5 * time.Second); s.GetQueueDelay() > 0 {
+				t.Error("the lower limit has outlasted the overload")
+			}
+		})
+	}
+}
+
 // Whatever its rate, the beginning of a flood must not leave a queue that outlasts it.
 func TestShortFloodLeavesNoQueue(t *testing.T) {
 	for _, rate := range []float64{50, 100, 170, 300, 1000} {

@@ -15,8 +15,13 @@ import (
 // where its length decides the refusals (overload.go), and not in the kernel, where inserts and heartbeats would share it.
 
 const (
-	// No query starts while max(minActiveQueries, activeQueriesPerSlot * slotCount) are active.
-	minActiveQueries, activeQueriesPerSlot = 16, 4
+	// No query starts while max(minActiveQueries, activeQueriesPerSlot * slotCount) of the class ShortQuery are active, or longQueryFactor
+	// times as many of any class. So a lookup does not wait for the end of reports.
+	minActiveQueries, activeQueriesPerSlot, longQueryFactor = 16, 4, 4
+	// Under overload, so many could share the slots that none ends before its client's timeout. So the factor is 1 in a flood, and only
+	// activeQueriesPerSlot applies after maxTimeoutCount cancellations of queries older than minClientTimeout. That count is reset
+	// after timeoutResetDelay without a cancellation or a threshold.
+	maxTimeoutCount, minClientTimeout, timeoutResetDelay = 8, 2 * time.Second, 10 * time.Second
 	// A query is active while it waits for a slot, and for inactivityTimeout after its start or its last use of one.
 	inactivityTimeout = 50 * time.Millisecond
 	// A query that has used longQueryTime is not counted, so that long queries slow the others but refuse none.
@@ -36,6 +41,9 @@ type queryQueue struct {
 	started       []*Task // Until Finish.
 	startedCount  int64
 	lastStartTime time.Time
+	// timeoutCount is valid until timeoutResetTime. See maxTimeoutCount.
+	timeoutCount     int
+	timeoutResetTime time.Time
 }
 
 // queryState is the part of a Task that only a query has.
@@ -44,6 +52,7 @@ type queryState struct {
 	priority                                 float64
 	dequeued                                 chan struct{} // Closed at the start, or after isEvicted is set.
 	isEvicted                                bool
+	hasTimedOut                              bool // It is in timeoutCount.
 	// cost is what the budget has been charged, apart from prepaidCost. It follows the greater of cpuTime and wakeupCost.
 	cost, prepaidCost, cpuTime, wakeupCost time.Duration
 }
@@ -121,6 +130,9 @@ func (t *Task) Finish() {
 // startQueries starts as many of the waiting queries as the limits allow.
 func (s *Scheduler) startQueries(now time.Time) {
 	q := &s.queries
+	if now.After(q.timeoutResetTime) {
+		q.timeoutCount = 0
+	}
 	if len(q.waiting) > 0 && !s.budget.isExhausted() {
 		for freeCount := s.countFreeQuerySlots(now); freeCount > 0 && len(q.waiting) > 0 && !s.budget.isExhausted(); freeCount-- {
 			t := q.waiting[0]
@@ -131,6 +143,9 @@ func (s *Scheduler) startQueries(now time.Time) {
 			close(t.query.dequeued)
 		}
 	}
+	if s.overload.threshold > 0 && q.timeoutCount >= maxTimeoutCount {
+		q.timeoutResetTime = now.Add(timeoutResetDelay)
+	}
 	if evictionCount := s.overload.update(now, len(q.waiting), s.estimateStartInterval(now)); evictionCount > 0 {
 		for _, t := range slices.SortedFunc(slices.Values(q.waiting), func(a, b *Task) int { return cmp.Compare(a.query.priority, b.query.priority) })[:evictionCount] {
 			t.query.isEvicted = true
@@ -140,12 +155,28 @@ func (s *Scheduler) startQueries(now time.Time) {
 	}
 }
 
+// recordCancellation is for a query, or nil, that was cancelled while it waited for a slot.
+func (q *queryQueue) recordCancellation(query *queryState, now time.Time) {
+	if query != nil && !query.hasTimedOut && now.Sub(query.enqueueTime) >= minClientTimeout {
+		query.hasTimedOut, q.timeoutCount, q.timeoutResetTime = true, q.timeoutCount+1, now.Add(timeoutResetDelay)
+	}
+}
+
 func (s *Scheduler) countFreeQuerySlots(now time.Time) int {
-	freeCount := max(minActiveQueries, activeQueriesPerSlot*s.slotCount)
+	activeCount, shortCount := 0, 0
 	for _, t := range s.queries.started {
 		if t.usedTime < longQueryTime && (t.waitingCount > 0 || now.Sub(t.query.lastActiveTime) < inactivityTimeout) {
-			freeCount--
+			if activeCount++; t.class == ShortQuery {
+				shortCount++
+			}
 		}
 	}
-	return freeCount
+	limit := max(minActiveQueries, activeQueriesPerSlot*s.slotCount)
+	switch {
+	case s.queries.timeoutCount >= maxTimeoutCount:
+		return activeQueriesPerSlot*s.slotCount - activeCount
+	case s.overload.isFlood():
+		return limit - activeCount
+	}
+	return min(limit-shortCount, longQueryFactor*limit-activeCount)
 }

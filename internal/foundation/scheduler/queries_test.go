@@ -49,7 +49,7 @@ func startLongQueries(t *testing.T, s *Scheduler, queryCount int, interval time.
 }
 
 func TestLookupPassesLongAndBlockedQueries(t *testing.T) {
-	for queryCount, interval := range map[int]time.Duration{minActiveQueries / 2: 100 * time.Millisecond, minActiveQueries + 4: 10 * time.Second} {
+	for queryCount, interval := range map[int]time.Duration{minActiveQueries / 2: 100 * time.Millisecond, (longQueryFactor + 1) * minActiveQueries: 10 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			s := New(1)
 			for range 2 * minActiveQueries { // These never release their slots.
@@ -62,6 +62,25 @@ func TestLookupPassesLongAndBlockedQueries(t *testing.T) {
 			startTime := time.Now()
 			if err := runQuery(t.Context(), s, startTime, 0, 5*time.Millisecond, 0); err != nil || time.Since(startTime) > 50*time.Millisecond {
 				t.Errorf("the lookup beside %d long queries ended after %v with error %v", queryCount, time.Since(startTime), err)
+			}
+		})
+	}
+}
+
+// HANG-710. The long queries arrive together, and none has reached longQueryTime.
+func TestBurstOfLongQueriesDelaysNoLookup(t *testing.T) {
+	for _, queryCount := range []int{minActiveQueries, 2 * minActiveQueries, longQueryFactor*minActiveQueries - 1} {
+		synctest.Test(t, func(t *testing.T) {
+			s := New(1)
+			startLongQueries(t, s, queryCount, 0)
+			time.Sleep(5 * time.Second)
+			for range 50 {
+				startTime := time.Now()
+				err := runQuery(t.Context(), s, startTime, 0, 5*time.Millisecond, 0)
+				if duration, threshold := time.Since(startTime), s.GetThreshold(); err != nil || duration > 50*time.Millisecond || threshold > 0 {
+					t.Fatalf("the lookup beside %d long queries ended after %v with error %v and threshold %v", queryCount, duration, err, threshold)
+				}
+				time.Sleep(time.Second)
 			}
 		})
 	}

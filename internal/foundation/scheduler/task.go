@@ -122,6 +122,7 @@ func (w *Worker) Acquire(ctx context.Context) error {
 		now = time.Now()
 		w.returnSlot(now)
 		w.remainingTime = 0
+		s.queries.recordCancellation(w.task.query, now)
 		s.dispatch(now)
 	}
 	return err
@@ -158,6 +159,9 @@ func (w *Worker) Release() {
 
 func (w *Worker) takeSlot(now time.Time) {
 	w.hasSlot, w.grantTime, w.chargeTime = true, now, now
+	if w.task.query != nil { // It has stopped waiting, and is not charged yet.
+		w.task.query.lastActiveTime = now
+	}
 	w.task.scheduler.running = append(w.task.scheduler.running, w)
 }
 
