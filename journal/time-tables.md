@@ -146,11 +146,59 @@ I had run this size without first repeating the four shards after those fixes, w
 
 In the second run half of the cores were idle, at under half the rate for each shard that four shards had reached. That is not traced. The timeout of 3 s may have caused repeats there too.
 
+## 81409328 against 2788604b
+
+One set of machines, in alternation, with the method above and `--steady 5s --degraded 12s --outage 10s --prepare-mib 8400`. Both builds had the later one's drill, and the same leader of etcd.
+One replica of each shard was down from 10 s before the wipe until 5 s after it. The rows of 2788604b were verified, and those of 81409328 were not. The limit was not measured again.
+Each column is the worst of three runs, and [Performance](../docs/performance.md#120-two-core-machines) has all six. [Another entry](time-to-current.md) has the attempts.
+
+| | Before: 81409328 | After: 2788604b |
+| --- | --- | --- |
+| Time to current; over the limit of 17 s | **74.7 s**; 4.4 | **65.6 s**; 3.9 |
+| Writes resume: half; 90%; last | 0.5; 1.0; 1.3 s | 1.3; 1.9; 2.2 s. A replica is behind, so [the checkpoint comes first](bugs/LOSS-207.md). How much of the rise that is was not measured. |
+| Replicas in sync | 3.0; 6.0; 7.5 s | 2.8; 4.3; 10.2 s |
+| Backlog acknowledged, by share | 71.6; 73.1; 74.3 s | 57.6; 58.0; 58.3 s |
+| Current | 74.5; 74.6; 74.7 s | 58.5; 58.5; 65.6 s. The long tail is 7.1 s, and was 0.2 and 1.7 s in the other runs. |
+| Connections end: first; median; last | 49; 65; 74 s | 47; 55; 58 s |
+| Plateau, million rows/s | 38.2. The other runs had 43.1 and 42.5. | 46.0. The other runs had 44.0 and 43.5. |
+| Live insert: median; p99 | 111; 615 ms | 107; 375 ms |
+| Dashboard query | 0.60; 2.5 s | 0.48; 2.0 s |
+| The mean storage machine: in the server | 36% | 38% |
+| In the tunnel and the kernel, outside the server | 31% | 33% |
+| Waiting for the disk | 1% | 1% |
+| Taken by other tenants | 11%, and up to 46% | 10%, and up to 31% |
+| Idle | 22%, and from 1 to 37% | 17%, and from 2 to 27% |
+| Busy time of all machines for a row | 4.2 µs. The other runs had 3.9. | 3.7 µs. The other runs had 3.9. |
+| A backlog insert waits, in ms | Commit 69, a core to decode 49, two copies 49, its batch 38, the build 33, input 27, a ticket 13, a replica 13, memory 3 | A core to decode 63, commit 53, the build 37, copies 32, its batch 16, a builder 12, a ticket 12, input 11 |
+| Why the last was last | Slower machines. Four shards held 76 to 147 connections each, and the median one 17. | No shard held over 36 connections, and the median one 27. One generator's shards were current 7 s after the backlog, which was not traced. |
+
+### Eight cores
+
+12 shards show the fault of [the 40](#40-shards-of-eight-core-machines): half of the cores are idle, at 2.5 million rows/s for each shard. These are single runs on 36 eight-core machines, with `--rollup --loss none --parts 300`,
+`--backlog-rows 120000000 --live-rate 500000 --connections 64 --attempt-timeout 3s`.
+
+| | 81409328 | 08f7748e | That, beside 1,000 campaign queries a second |
+| --- | ---: | ---: | ---: |
+| Backlog acknowledged; current, s | 65; 71.0 | 51; 60.6 | Not noted; 64.4 |
+| Plateau of a shard, million rows/s | 2.5 | 3.0 | 2.8 |
+| Idle | 50% | 48% | 44% |
+| A backlog insert waits for the commit, ms | 93 | 32 | |
+| For two copies; the third; merges | 65; 17; 12 | 39; 42; 32 | |
+| Connections of the slowest shard, and of the median one | 563; 49 | 151; 59 | |
+| Live insert p99 of the median generator, s | 2.4 | 0.7 | 1.0 |
+| Rows verified | No | No | Yes: 5.5 billion on 36 replicas |
+
+No insert waited for a core. Two things took the time. The commit waited for etcd, whose followers lost up to 59% of their time, and which [scrapes stalled](bugs/HANG-620.md). Both costs grow with the cluster, which four shards had hidden.
+And the slowest shard has a machine that loses a third of its time, so inserts wait for its copy and its merges. Its tunnel has one thread, which may be why its idle cores do not help. The second cause remains.
+
+The queries were all answered before the drain, and only 150 a second in it. 2c84674d has since let them use idle cores, which was not measured there.
+**All 40 shards did not run.** Twelve predict at most 94 million rows/s until current, and nowhere near the 1,000 queries.
+
 ## What stands in the way
 
 | Obstacle | Measurement | What would remove it |
 | --- | --- | --- |
-| The network's CPU time | A row costs 3.6 µs of busy time on all machines. At the measured 8.5 ns for each byte between two of them, 1.6 µs is the network, against a limit of 1.4. | Only another network. Twice the limit needs the present cost with no idle time and no slow machine. |
-| The write path | [3.2 times its limit](drain-cpu.md#roofline), and flat | |
-| 1,280 connections that each wait for their answer | An insert passes nine stages, of which none has a quarter of its time. | A second registry transaction in flight, for the commit's 23%. Not built. |
-| The slowest shard | It holds up to an eighth of the connections. | Building its parts elsewhere, which showed no gain above the noise |
+| Idle time is too small | At the present cost of a row, machines that are never idle would take 0.81 of the time of 2788604b, or about 0.72 of that of 81409328. | Less CPU time for a row |
+| The network's CPU time | The tunnel and the kernel outside the server take 46% of the busy time, and the server's sockets and TLS about a sixth more. A row's bytes can fall by at most 12%. | Only another network |
+| The write path | [No function has over 1.7% of a machine.](time-to-current.md#what-a-row-costs) Kernels that are 10 to 20% faster changed the whole by less than the noise. | |
+| 1,280 connections that each wait for their answer | Batches of two or three inserts keep 83% of the cores busy. Larger ones leave more idle, and smaller ones cost more. A call between two nodes takes 12 ms there, on a network of 2. | More connections, which the workload fixes |

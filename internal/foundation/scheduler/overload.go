@@ -41,6 +41,7 @@ type overloadDetector struct {
 	// offeredCount estimates the queries that clients have sent meanwhile, including the refused ones.
 	offeredCount float64
 	threshold    float64
+	refusalTime  time.Time // See ReportRefusal.
 }
 
 func (d *overloadDetector) recordArrival(now time.Time, waitingCount int) {
@@ -94,7 +95,7 @@ func (d *overloadDetector) update(now time.Time, waitingCount int, interval time
 func (s *Scheduler) ReportRefusal(shardCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.overload.hasExcess {
+	if s.overload.refusalTime = time.Now(); s.overload.hasExcess {
 		s.overload.offeredCount += float64(min(shardCount, maxRefusalWeight))
 	}
 }

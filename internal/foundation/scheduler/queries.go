@@ -22,6 +22,10 @@ const (
 	// activeQueriesPerSlot applies after maxTimeoutCount cancellations of queries older than minClientTimeout. That count is reset
 	// after timeoutResetDelay without a cancellation or a threshold.
 	maxTimeoutCount, minClientTimeout, timeoutResetDelay = 8, 2 * time.Second, 10 * time.Second
+	// The factor is also 1 for refusalMemory after a refusal, because a slow node can fill up while the threshold of another keeps its queue empty.
+	// While long queries then have only their share of the slots, limitedQueriesPerSlot replaces the limit. The others wait in the
+	// queue, where the threshold and the redirects see them, and the started ones end soon.
+	refusalMemory, limitedQueriesPerSlot = 5 * time.Second, 2
 	// A query is active while it waits for a slot, and for inactivityTimeout after its start or its last use of one.
 	inactivityTimeout = 50 * time.Millisecond
 	// A query that has used longQueryTime is not counted, so that long queries slow the others but refuse none.
@@ -172,10 +176,13 @@ func (s *Scheduler) countFreeQuerySlots(now time.Time) int {
 		}
 	}
 	limit := max(minActiveQueries, activeQueriesPerSlot*s.slotCount)
+	isOverloaded := s.overload.isFlood() || now.Sub(s.overload.refusalTime) < refusalMemory
 	switch {
+	case isOverloaded && s.budget.areLongQueriesLimited():
+		return limitedQueriesPerSlot*s.slotCount - activeCount
 	case s.queries.timeoutCount >= maxTimeoutCount:
 		return activeQueriesPerSlot*s.slotCount - activeCount
-	case s.overload.isFlood():
+	case isOverloaded:
 		return limit - activeCount
 	}
 	return min(limit-shortCount, longQueryFactor*limit-activeCount)

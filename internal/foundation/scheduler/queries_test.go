@@ -182,3 +182,29 @@ func TestIdleMeterNeedsTwoSamples(t *testing.T) {
 	}
 	t.Error("no later sample has a share of at most 1")
 }
+
+// HANG-720. The threshold of another node keeps this one's queue short, so only the refusals show the overload.
+func TestFewQueriesShareLimitedSlotsAfterRefusal(t *testing.T) {
+	for hasRefused, expectedCount := range map[bool]int64{true: limitedQueriesPerSlot * 2, false: minActiveQueries} {
+		synctest.Test(t, func(t *testing.T) {
+			s := New(2)
+			reportLoad := func(duration time.Duration) {
+				for range duration / (100 * time.Millisecond) {
+					if s.ReportReceivedPart(10 << 20); hasRefused {
+						s.ReportRefusal(1)
+					}
+					time.Sleep(100 * time.Millisecond)
+				}
+			}
+			startLongQueries(t, s, 2, 0) // They empty the second bucket, and then no longer count.
+			reportLoad(30 * time.Second)
+			startLongQueries(t, s, minActiveQueries, 0)
+			reportLoad(5 * time.Second)
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if startedCount := s.queries.startedCount - 2; startedCount != expectedCount {
+				t.Errorf("hasRefused %v: %d queries have started, expected %d", hasRefused, startedCount, expectedCount)
+			}
+		})
+	}
+}
