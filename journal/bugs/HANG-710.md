@@ -34,3 +34,6 @@ A second queue for queries that turn out to be long was rejected by reasoning: i
 On real processes, 8 queries a second with a timeout of 10 s had 82 answers in 50 s, against 40 before, in one run each.
 
 **Tests.** `TestBurstOfLongQueriesDelaysNoLookup` fails with option 0, and `TestOverloadOfLongQueriesFinishesSomeAndRefusesOthers` with option 3. [HANG-711](HANG-711.md) is what remains.
+
+**Not shown.** The flood script of [HANG-200](HANG-200.md) passed with option 3: inserts kept at least 76% of their rate. With the chosen option it failed twice, at 15% and 21%.
+During the first run other tests used its cores. During the second the load average reached 320, and the build before the fix failed beside it, at 13%. It has not run on a quiet machine.
