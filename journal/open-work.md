@@ -6,18 +6,21 @@
 
 | Fault or doubt | Evidence |
 | --- | --- |
-| **Sequential reads lack the rows of a running salvage, unmarked.** After a second `--from-parts` on a grown table that is a whole shard, and a history with that disaster fails. | [WRONG-202](bugs/WRONG-202.md), [WRONG-206](bugs/WRONG-206.md) |
-| Of the losses and wrong answers that the manual describes, some are only partly fixed, and some have had no attempt. LOSS-204 has a fix that nobody has built. | [The table](documented-losses.md) |
+| **In a flood beside a drain on 120 machines, most admitted queries exceed their client's timeout,** and refusals outlast it by up to 20 s. Inserts are safe. | [HANG-720](bugs/HANG-720.md) |
+| Sequential reads can still lack the rows of a salvage whose replica goes down before an election. After a void they can be refused until an operator decides. | [WRONG-206](bugs/WRONG-206.md), [its check](check-incomplete-reads.md) |
+| LOSS-307 and WRONG-215 have designs that nobody has built, and WRONG-450 has had no attempt. | [LOSS-307](bugs/LOSS-307.md), [WRONG-215](bugs/WRONG-215.md), [WRONG-450](bugs/WRONG-450.md) |
+| After one view of a `Null` table has been replaced by `CREATE` and `DROP`, each insert with a token asks other shards for good, and so fails more often while one is down. | [WRONG-571](bugs/WRONG-571.md), [its check](check-view-sums-and-copies.md) |
+| Of the losses and wrong answers that the manual describes, some are only partly fixed, and some have had no attempt. | [The table](documented-losses.md) |
 | One row that matches a restored delete fails its whole insert with code 36, until an operator decides. | [Restored deletes](restored-deletes.md), [their check](check-backups.md) |
-| The resume after a wipe takes twice as long with a replica down (0.7 s against 0.36 s for 45,000 parts). The figure for 120 machines predates that. | [LOSS-207](bugs/LOSS-207.md) |
+| With a replica behind, writes resume after 2.2 to 2.6 s on 120 machines, against 0.9 to 1.3 s in v0.4. The checkpoint explains about 0.4 s, and the rest is not traced. | [LOSS-207](bugs/LOSS-207.md), [the runs](time-tables.md#81409328-against-2788604b) |
 | No history runs the default guard of drops, and none accepts a drop beside a dead shard without lifting it. | [LOSS-310](bugs/LOSS-310.md) |
 | Each check of the fixes ends with leads that nobody has tried. | [Stored expressions](check-stored-expressions.md), [rollups](check-proven-rollups.md), [backups](check-backups.md), [inputs](check-queue-and-inputs.md), [salvage](check-evidence-and-salvage.md), [allowances](check-schedules-and-allowances.md), [late fixes](check-late-fixes.md) |
-| Only their authors have checked the last fixes, and the changed scripts of two scenarios. | WRONG-575, WRONG-576, OTHER-577, LOSS-566, LOSS-567, WRONG-568, WRONG-569; `void-after-withdrawn-dequeue`, `attachPartitions` |
+| Only their authors have checked the last fixes, and the changed scripts of two scenarios. | WRONG-575, WRONG-576, OTHER-577, LOSS-566, LOSS-567, WRONG-568, WRONG-680, WRONG-681, HANG-682, WRONG-690, HANG-691, TEST-693, HANG-710, HANG-720; `void-after-withdrawn-dequeue`, `attachPartitions` |
 | A `read-write` user can consume the offsets of a Kafka view with `insert_stream`, and a memory limit may count as a bad message. A bucket with Object Lock may refuse every `BACKUP`. | By reading; not tried |
-| **1,000 queries a second stop the drain of 40 eight-core shards**, despite the refusal of queries under overload. The drill's live inserts also queue without a bound. | [The run](time-tables.md#40-shards-of-eight-core-machines) |
+| The scenario `unmeasured-slow-disks` fails with seed 6300001, and did so before the early commits. | One of 300 seeds; not traced |
 | An omitted `Date32` is 1970-01-01, where ClickHouse often has 1900-01-01. Old parts compute it when read, so a fix needs a version for each column. | [Formats](../docs/formats.md) |
 | [DDL starves](bugs/TEST-19.md) on slow disks or cores, so long histories need a tmpfs. Three on a shared disk were stopped without a verdict. `CHECK TABLE` once returned 0 there, which was not reproduced. | Seed 2803002 |
-| Overload can refuse the queries that DDL and archives run, with code 202. Cached aggregate states do not notice a part that is damaged later. | [Dashboards](dashboards.md) |
+| Cached aggregate states do not notice a part that is damaged later. | [Dashboards](dashboards.md) |
 | The simulator never abandons a growth, and its random schedules run no periodic review of held files. The discovery above 48 shards has only unit tests. | [Schedules](check-schedules.md), [connections](connection-cost.md) |
 | No history had S3, `POPULATE` or `replace-node`. `BACKUP` has not run against AWS, HTTPS or NFS, nor Kafka against a real broker. | [The final check](check-final.md) |
 
@@ -27,9 +30,9 @@
 | --- | --- | --- |
 | Older losses | WRONG-81 and part of WRONG-98 hold for attempts that 76083bc has saved. A ten-digit `YYYYMMDDhh` is read as a Unix time. A clone with the original's host names still ends the original's nodes. | [One rule for each cause](check-histories-and-tests.md#the-rows-of-the-readme-at-76083bc) |
 | The external checker | With `fork` or `three_journals` it reports the deliberate code 117, and reads without rows that salvage holds. `kill_all` with `empty_disk` can wait for `--assume-lost`. | |
-| 120 two-core machines | 55 s in two of three runs, and the p99 of steady inserts and of dashboards. 76083bc did not run on these machines. | [The network's CPU time, and slow machines](time-tables.md#what-stands-in-the-way) |
-| 120 eight-core machines | 100 million rows/s, with or without the queries. No run was verified, and the stall of a frozen zone was not measured again. | [Overload by queries; without them, not traced](time-tables.md#40-shards-of-eight-core-machines). A large merge uses one core. |
-| Late rows | About 3.1x with Zipf loaders, and 4.1x without | [A part with rows of many partitions](late-rows.md) is the next design. |
+| 120 two-core machines | 0.70 of the time of v0.4, and the p99 of inserts and of dashboards. One machine misses 0.8 as well. | [The network's CPU time, and a flat profile](time-tables.md#what-stands-in-the-way) |
+| 120 eight-core machines | 100 million rows/s beside 1,000 queries a second. Only 12 shards have run, and the stall of a frozen zone was not measured again. | [The copies and merges of the slowest machines](time-tables.md#eight-cores) |
+| Late rows | About 3.1x with Zipf loaders, and 4.1x without. Queries of 14 s beside 30,000 partitions [appeared only on starved cores](fragments.md). | [A part with rows of many partitions](late-rows.md) is the next design. |
 | Failures at the peak | With a frozen zone, clients halve the rate unless their timeout is short. 100 tables on saturated cores stall for up to 7 s. | [Zones](zone-failover.md) |
 | CPU for each row | 0.50x in two of three pairs; 3x from 2 to 8 cores | [A flat profile](drain-cpu.md#what-stands-in-the-way) |
 | Other ways in | 6x ClickHouse, and 2x for a million Native rows and for 200 tables; half of 76083bc for small inserts | [The fixed cost of an entry](ways-in.md) |
