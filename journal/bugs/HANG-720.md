@@ -12,4 +12,7 @@ The queue, which decides the threshold and the redirects, stayed short on a slow
 **Still open.** The cluster answers about 10 a second without a flood. Single nodes still had over 40 waiting workers. I did not trace those. A query that has had 5 s of a core is not counted, and the dashboard's heavy queries are admitted first, as rare shapes.
 The next attempt should derive the threshold from the time until a fragment *ends*, and run long fragments in the order of their age.
 
+With the rollup, the same change raised the answers in the flood from about 3 to 8 a second, although that flood was half as strong. Its drain was worse: from the third second of the flood some backfills got code 252,
+and the rate fell from 34 million rows/s to 12 just after its end. It recovered 13 s later. The run before had kept 35 million. Either a shard's merges were starved or a machine stalled; I did not fetch that run's samples.
+
 **Test.** `TestFewQueriesShareLimitedSlotsAfterRefusal`. No test shows the remainder, which has appeared only on many unequal machines.

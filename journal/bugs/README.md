@@ -378,6 +378,11 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-682](HANG-682.md): A large copy from a restored table never ends beside other DDL
 - [HANG-691](HANG-691.md): Once a shard had been forced, an ordinary wipe stopped its sequential reads
 - [HANG-700](HANG-700.md): A dispatcher that is cut off from its shard takes every relayed insert
+- [HANG-710](HANG-710.md): Sixteen reports stop every other query of their node
+- [HANG-711](HANG-711.md): An overload of long reports holds up lookups, and ends in timeouts
+- [HANG-712](HANG-712.md): The coordinator's own steps delay its inserts
+- [HANG-720](HANG-720.md): In a flood beside a drain, most admitted queries exceed their client's timeout
+- [HANG-721](HANG-721.md): An `OPTIMIZE` does not end after a forced restore on starved cores
 
 ## Other broken promises
 
@@ -473,6 +478,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [TEST-476](TEST-476.md): The copy of a paused process exited instead of the original
 - [TEST-692](TEST-692.md): The Kafka drill failed while its consumers read a held batch again
 - [TEST-693](TEST-693.md): The history check did not end beside inserts that a void had held
+- [TEST-722](TEST-722.md): The count of probes depended on one tick
 
 ## Suspected faults
 

@@ -65,7 +65,8 @@ func TestStalledMemberGetsFewProbes(t *testing.T) {
 		return ctx.Err()
 	}
 	store := openStore(t, connectWith(t, shardtest.StartEtcd(t), grpc.WithChainUnaryInterceptor(stallReads)))
-	if err := store.CheckReachability(t.Context()); !errors.Is(err, etcdstore.ErrUnreachable) || probeCount.Load() != 4 {
-		t.Errorf("error %v after %d probes, expected %v after 4", err, probeCount.Load(), etcdstore.ErrUnreachable)
+	// These probes move no byte, so the limit of silence can precede the fourth, which is due one tick earlier.
+	if err := store.CheckReachability(t.Context()); !errors.Is(err, etcdstore.ErrUnreachable) || probeCount.Load() < 3 || probeCount.Load() > 4 {
+		t.Errorf("error %v after %d probes, expected %v after 3 or 4", err, probeCount.Load(), etcdstore.ErrUnreachable)
 	}
 }
