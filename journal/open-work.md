@@ -35,6 +35,7 @@
 | The external checker | With `fork` or `three_journals` it reports the deliberate code 117, and reads without rows that salvage holds. `kill_all` with `empty_disk` can wait for `--assume-lost`. | |
 | 120 two-core machines | 0.70 of the time of v0.4, and the p99 of inserts and of dashboards. One machine misses 0.8 as well. | [The network's CPU time, and a flat profile](time-tables.md#what-stands-in-the-way) |
 | 120 eight-core machines | 100 million rows/s beside 1,000 queries a second. Only 12 shards have run, and the stall of a frozen zone was not measured again. | [The copies and merges of the slowest machines](time-tables.md#eight-cores) |
+| 999 nodes | In one wipe the slowest shard resumed after 11.7 s, against 5.5 s with v0.4, and five steady queries had a median of 0.62 s against 0.37. | Not traced |
 | Late rows | About 3.1x with Zipf loaders, and 4.1x without. Queries of 14 s beside 30,000 partitions [appeared only on starved cores](fragments.md). | [A part with rows of many partitions](late-rows.md) is the next design. |
 | Failures at the peak | With a frozen zone, clients halve the rate unless their timeout is short. 100 tables on saturated cores stall for up to 7 s. | [Zones](zone-failover.md) |
 | CPU for each row | 0.50x in two of three pairs; 3x from 2 to 8 cores | [A flat profile](drain-cpu.md#what-stands-in-the-way) |

@@ -7,7 +7,7 @@
 **Cause.** A fragment holds a slot for 0.1 to 0.3 s there, and far longer on a slow machine. The budget counts only its first 100 ms, and the rest shares one slot with up to 15 others.
 The queue, which decides the threshold and the redirects, stayed short on a slow node whose 16 positions were full, and every query needs all 40 shards.
 
-**Partial fix.** For 5 s after a refusal, a node whose long queries are limited runs two for each core. The others wait in the queue. The flood then had 3 answers a second and 6 timeouts, and the drain 90% of its rate instead of 83%. Each is one run.
+**Partial fix.** For 5 s after a refusal, a node whose long queries are limited runs two for each core. The others wait in the queue. The flood then had 3 answers a second and 6 timeouts, and the drain 92% of its rate instead of 83%. Each is one run.
 
 **Still open.** The cluster answers about 10 a second without a flood. Single nodes still had over 40 waiting workers. I did not trace those. A query that has had 5 s of a core is not counted, and the dashboard's heavy queries are admitted first, as rare shapes.
 The next attempt should derive the threshold from the time until a fragment *ends*, and run long fragments in the order of their age.
