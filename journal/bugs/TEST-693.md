@@ -12,3 +12,6 @@ The operator decides before the final retries too. The count falls back to a def
 **Wrong guess.** I had removed the operator's last decision on held inserts, taking [HANG-691](HANG-691.md) for its only cause. It is back, but does not run while every node is in sync.
 
 **Left.** A cluster can be `HEALTHY` after a void, and refuse sequential reads from a later election until an operator decides.
+
+**A second race.** In a run of all tests on a starved machine, staged files were held 4 s after the last forced restore, when the operator had already found every node in sync. Each final read then waited for its whole timeout.
+The operator now also decides when a final read is refused for held inserts, and not otherwise. Nobody else has checked that change, and no run is known to have exercised it.

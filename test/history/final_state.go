@@ -94,14 +94,21 @@ func (r *runner) isEveryNodeInSync(ctx context.Context) bool {
 // which can be after the disaster. Held inserts that refuse no read stay, because a replay would hide the loss of a saved one.
 func (r *runner) resolveLateInserts(ctx context.Context) {
 	if r.local != nil && r.local.dataLossFaultCount > 0 && !r.isEveryNodeInSync(ctx) {
-		if err := (operator{r.local, r.faultRandom, r.local.Nodes}).replayOrDiscardHeldInserts(ctx, false); err != nil {
-			r.addFailure(ClusterRecovers, "%v", err)
-		}
+		r.resolveHeldInserts(ctx)
+	}
+}
+
+func (r *runner) resolveHeldInserts(ctx context.Context) {
+	if err := (operator{r.local, r.faultRandom, r.local.Nodes}).replayOrDiscardHeldInserts(ctx, false); err != nil {
+		r.addFailure(ClusterRecovers, "%v", err)
 	}
 }
 
 func (r *runner) checkFinalRows(ctx context.Context) {
 	r.resolveLateInserts(ctx)
+	// A ticket can end, and its staged files be held, seconds after every node was in sync.
+	r.mayResolveHeldInserts.Store(r.local != nil && r.local.dataLossFaultCount > 0)
+	defer r.mayResolveHeldInserts.Store(false)
 	if err := errors.Join(r.checkFinalStreams(ctx), r.checkFinalMessages(ctx), r.checkFinalView(ctx), r.checkFinalGrowth(ctx), r.checkFinalDeletes(ctx), r.checkFinalColumns(ctx), r.checkFinalReplacement(ctx)); err != nil {
 		r.addFailure(ClusterRecovers, "%v", err)
 	}

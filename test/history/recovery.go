@@ -29,6 +29,10 @@ func (r *runner) waitUntil(ctx context.Context, check func() error) error {
 		if err == nil || time.Now().After(deadline) || !wait.Sleep(ctx, 100*time.Millisecond) {
 			return err
 		}
+		if isRefusedForHeldInserts(err) && r.mayResolveHeldInserts.CompareAndSwap(true, false) {
+			r.resolveHeldInserts(ctx)
+			r.mayResolveHeldInserts.Store(true)
+		}
 	}
 }
 

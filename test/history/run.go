@@ -44,15 +44,17 @@ type Options struct {
 // runner drives the clients and the faults of one run.
 type runner struct {
 	recorder
-	options      Options
-	cluster      *config.Config
-	credentials  client.Options
-	registry     *clientv3.Client
-	nodes        []*node
-	database     string
-	tables       []*table
-	shortTables  shortTables
-	savedBatches []uint32 // Guarded by the recorder's mutex.
+	options     Options
+	cluster     *config.Config
+	credentials client.Options
+	registry    *clientv3.Client
+	nodes       []*node
+	database    string
+	tables      []*table
+	// mayResolveHeldInserts lets waitUntil act as the operator when a final read is refused. It is false while that runs.
+	mayResolveHeldInserts atomic.Bool
+	shortTables           shortTables
+	savedBatches          []uint32 // Guarded by the recorder's mutex.
 
 	faultKinds, nextFaults []faultKind
 	faultRandom            *rand.Rand
