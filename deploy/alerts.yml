@@ -103,6 +103,13 @@ groups:
         annotations:
           summary: "Background work on {{ $labels.table }} keeps failing on {{ $labels.instance }}"
           runbook: First look
+      - alert: LodestoneNodeWorkFailing
+        expr: max_over_time(lodestone_node_work_failing[5m]) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Background work keeps failing on {{ $labels.instance }}"
+          runbook: First look
       - alert: LodestoneMergesBehind
         expr: lodestone_replica_max_parts_in_partition > 1000
         for: 30m

@@ -171,6 +171,11 @@ func (n *node) reportFailure(err error) {
 	}
 }
 
+// createWorkReporter returns a function that takes the result of each attempt of background work. See replica.Work for effect.
+func (n *node) createWorkReporter(effect string) func(error) {
+	return func(err error) { n.host.ReportNodeWork(replica.Work{Effect: effect, Action: replica.RetryAction}, err) }
+}
+
 func (n *node) addCleanup(cleanup func()) { n.cleanups = append(n.cleanups, cleanup) }
 
 func (n *node) runCleanups() {
@@ -281,7 +286,9 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	queryDisk.RegisterMetrics(prometheus.DefaultRegisterer)
 	n.host.GetDiskBudget().SetSpaceReclaimer(queryDisk.ReclaimSpace)
 	queryLog := querylog.New(filepath.Join(n.DataDirectory, "query_log"), querylog.DefaultFileBytes)
-	n.runUntilCleanup(func(ctx context.Context) { queryLog.Run(ctx, n.Logger) })
+	n.runUntilCleanup(func(ctx context.Context) {
+		queryLog.Run(ctx, n.Logger, n.createWorkReporter("system.query_log cannot store its records"))
+	})
 	backupDestinations, err := openBackupDestinations(cluster)
 	if err != nil {
 		return err

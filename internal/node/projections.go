@@ -26,7 +26,9 @@ func (n *node) startProjections(tables *catalog.Catalog, partCache *part.Cache, 
 			return slices.DeleteFunc(tables.ListTables(), func(table *schema.Table) bool { return table.ShardCount < n.own.Shard })
 		},
 	})
-	n.runUntilCleanup(store.Run)
+	n.runUntilCleanup(func(ctx context.Context) {
+		store.Run(ctx, n.createWorkReporter("queries read rows, because a projection or view cannot store its states"))
+	})
 	return store
 }
 

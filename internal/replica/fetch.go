@@ -72,6 +72,8 @@ var (
 	errFetchEnded     = errors.New("the peer has sent all of its files")
 )
 
+var fetchWork = Work{Effect: "the replica cannot fetch its missing parts", Action: RetryAction, isCatchUp: true}
+
 func (g *group) startFetch(fetch *inventory.Fetch) {
 	if delay := g.repairBackoff.getDelay(fetch.RequestedRanges, time.Now()); delay > 0 {
 		g.machine.DeferFetch(fetch, delay)
@@ -93,6 +95,7 @@ func (g *group) startFetch(fetch *inventory.Fetch) {
 			}
 			delete(g.activities.fetches, fetch)
 			g.activities.lastFetchError = g.activities.lastFetchError.record(err)
+			g.workFailures.record(fetchWork, err)
 			g.machine.FinishFetch(fetch)
 		})
 	})

@@ -3,7 +3,9 @@ package replica_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -140,4 +142,40 @@ func TestRemoveGroupDoesNotWaitForPeer(t *testing.T) {
 	if err := stream.Wait(); err == nil {
 		t.Fatal("the interrupted transfer has succeeded")
 	}
+}
+
+func TestStatusNamesCauseOfFailingFetch(t *testing.T) {
+	t.Parallel()
+	var isFaulty atomic.Bool
+	cause := errors.New("injected failure of a create")
+	s := shardtest.New(t, shardtest.StartEtcd(t), "main")
+	s.Configure = func(index int, config *replica.Config) {
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if index == 2 && isFaulty.Load() && operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "/tables/") {
+				return cause
+			}
+			return nil
+		}))
+	}
+	s.Create()
+	s.Sync()
+	isFaulty.Store(true)
+	s.Insert(0)
+	s.WaitUntil("the status names the cause", func(context.Context) error {
+		failures := s.Replicas[2].GetStatus().WorkFailures
+		if !slices.ContainsFunc(failures, func(failure shard.WorkFailure) bool {
+			return strings.Contains(failure.Description, "cannot fetch its missing parts") && strings.Contains(failure.Description, cause.Error())
+		}) {
+			return fmt.Errorf("WorkFailures is %v", failures)
+		}
+		return nil
+	})
+	isFaulty.Store(false)
+	s.Sync()
+	s.WaitUntil("the failure has ended", func(context.Context) error {
+		if failures := s.Replicas[2].GetStatus().WorkFailures; len(failures) > 0 {
+			return fmt.Errorf("WorkFailures is %v", failures)
+		}
+		return nil
+	})
 }

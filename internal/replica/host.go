@@ -119,6 +119,8 @@ type Host struct {
 	startedAt time.Time
 	format    formatState
 
+	workFailures workFailures // It has its own mutex.
+
 	lock     io.Closer
 	journal  *journal.Store
 	registry *etcdstore.Store

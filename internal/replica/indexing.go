@@ -15,12 +15,14 @@ import (
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
+var indexingWork = Work{Effect: "the replica cannot read the block IDs from its part files", Action: RetryAction, isCatchUp: true}
+
 // startIndexing performs Actions.IndexFiles. It runs under the mutex.
 func (g *group) startIndexing(request *replication.IndexRequest) {
 	handles := g.files.Pin(request.Files)
 	g.startAfterDiskCalls(func(ctx context.Context) {
 		inspection, err := g.indexFiles(ctx, request, handles)
-		if err != nil && ctx.Err() == nil {
+		if g.workFailures.record(indexingWork, err); err != nil && ctx.Err() == nil {
 			g.logger.Warn("reading the block IDs from the part files failed, and will be tried again", "error", err)
 		}
 		g.enqueueEvent(func() {

@@ -28,6 +28,7 @@ const (
 
 var (
 	partExpiryWork = Work{Effect: "the TTL cannot drop expired parts", Action: DeleteAction}
+	sweepWork      = Work{Effect: "the block IDs of dropped rows cannot be deleted", Action: RetryAction}
 	rowExpiryWork  = Work{Effect: "the rows for which the TTL fails do not expire", Action: failedRowsAction}
 )
 
@@ -44,7 +45,9 @@ func (h *Host) runRetention(ctx context.Context) {
 			err := errors.Join(g.expireParts(ctx))
 			g.workFailures.record(partExpiryWork, err)
 			if isSweepDue {
-				err = errors.Join(err, g.tasks.run(ctx, func(ctx context.Context) error { return g.sweepBlockIndex(ctx, firstByte) }))
+				sweepError := g.tasks.run(ctx, func(ctx context.Context) error { return g.sweepBlockIndex(ctx, firstByte) })
+				g.workFailures.record(sweepWork, sweepError)
+				err = errors.Join(err, sweepError)
 			}
 			if err != nil && g.tasks.ctx.Err() == nil {
 				g.logger.Warn("retention failed, and will be tried again", "error", err)

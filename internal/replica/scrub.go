@@ -122,9 +122,11 @@ func (g *group) verifyFiles(ctx context.Context, partitionID string, throttle fu
 	return nil
 }
 
+var scrubWork = Work{Effect: "the scrub cannot verify the parts", Action: "Check the disk of that node."}
+
 func (h *Host) runScrub(ctx context.Context) {
 	for pause := minScrubPause; wait.Sleep(ctx, pause); {
-		start := time.Now()
+		start, hasFailed := time.Now(), false
 		throttle := func(count int) error { return diskbudget.WaitForBytes(ctx, h.budget.ScrubLimiter, count) }
 		for _, g := range *h.groups.Load() {
 			err := g.verifyFiles(ctx, "", throttle, func(inventory.File, error) {
@@ -133,10 +135,13 @@ func (h *Host) runScrub(ctx context.Context) {
 					wait.Sleep(ctx, starvedScrubFilePause)
 				}
 			})
-			if err != nil && g.tasks.ctx.Err() == nil {
+			if g.workFailures.record(scrubWork, err); err != nil && g.tasks.ctx.Err() == nil {
+				hasFailed = true
 				g.logger.Warn("the scrub could not read a part", "error", err)
 			}
 		}
-		pause = min(max(scrubPauseFactor*time.Since(start), minScrubPause), maxScrubPause)
+		if pause = minScrubPause; !hasFailed {
+			pause = min(max(scrubPauseFactor*time.Since(start), minScrubPause), maxScrubPause)
+		}
 	}
 }

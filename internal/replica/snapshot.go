@@ -100,13 +100,15 @@ func (g *group) receiveSnapshot(ctx context.Context, request replication.Snapsho
 	return &replication.Snapshot{Manifest: state, Unindexed: unindexed, Entries: entries}, nil
 }
 
+var snapshotWork = Work{Effect: "the replica cannot fetch the manifest", Action: RetryAction, isCatchUp: true}
+
 func (g *group) fetchSnapshot(ctx context.Context, request replication.SnapshotRequest) {
 	var snapshot *replication.Snapshot
 	err := g.runWhileReachable(ctx, request.From, func(ctx context.Context) (err error) {
 		snapshot, err = g.receiveSnapshot(ctx, request)
 		return err
 	})
-	if err != nil {
+	if g.workFailures.record(snapshotWork, err); err != nil {
 		g.logger.Warn("the transfer of the manifest failed, and will be tried again", "from", g.host.names[request.From], "error", err)
 		wait.Sleep(ctx, snapshotRetryDelay)
 	}

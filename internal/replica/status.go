@@ -132,7 +132,7 @@ func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 		PartLimitError: g.machine.DescribePartLimit(), AreMergesBehind: g.machine.AreMergesBehind(),
 	}
 	g.addStreamProblems(&status)
-	status.WorkFailures = g.listWorkFailures()
+	status.WorkFailures = g.listWorkFailures(machine.IsInSync)
 	if machine.Leader >= 0 {
 		status.Leader = h.names[machine.Leader]
 	}

@@ -2,26 +2,33 @@ package replica
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
-// This file passes the failures of a table's background work to the status, which is not HEALTHY while one lasts.
+// This file passes the failures of background work to the status, which is not HEALTHY while one lasts. Invariant: work that a
+// node repeats unasked, and that has no field in shard.GroupStatus, records the result of each attempt here. A log line is not enough.
 
-// Work names a kind of background work on a table.
+// Work names a kind of background work.
 type Work struct {
 	// Effect says what its failure means for users, such as "a delete cannot advance".
 	Effect string
 	// Action tells the operator what to do.
 	Action string
+	// isCatchUp says that the work is due only while the replica is not in sync.
+	isCatchUp bool
 }
+
+// RetryAction is the Action of work whose error names all that an operator needs.
+const RetryAction = "It is tried again. If this lasts, remove the cause."
 
 // minimumFailedAttempts keeps one interrupted attempt, as in an election, out of the status.
 const minimumFailedAttempts = 2
 
-// workFailures has the consecutive failures of each Work of a group. It is safe for concurrent use.
+// workFailures has the consecutive failures of each Work of a group or a node. It is safe for concurrent use.
 type workFailures struct {
 	mutex  sync.Mutex
 	byWork map[Work]failure
@@ -33,6 +40,18 @@ func (h *Host) ReportWork(tableUUID string, work Work, err error) {
 	if g := h.findGroup(tableUUID); g != nil {
 		g.workFailures.record(work, err)
 	}
+}
+
+// ReportNodeWork is ReportWork for work that belongs to no replica.
+func (h *Host) ReportNodeWork(work Work, err error) { h.workFailures.record(work, err) }
+
+// ListNodeWorkFailures returns the work of ReportNodeWork that keeps failing.
+func (h *Host) ListNodeWorkFailures() []shard.WorkFailure { return h.workFailures.list() }
+
+func (f *workFailures) forgetCatchUpWork() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	maps.DeleteFunc(f.byWork, func(work Work, _ failure) bool { return work.isCatchUp })
 }
 
 func (f *workFailures) record(work Work, err error) {
@@ -62,7 +81,10 @@ func (f *workFailures) list() (listed []shard.WorkFailure) {
 }
 
 // listWorkFailures runs under the mutex.
-func (g *group) listWorkFailures() []shard.WorkFailure {
+func (g *group) listWorkFailures(isInSync bool) []shard.WorkFailure {
+	if isInSync {
+		g.workFailures.forgetCatchUpWork()
+	}
 	listed := append(g.workFailures.list(), g.listFailedRows()...)
 	if g.definitionError != nil {
 		listed = append(listed, shard.WorkFailure{

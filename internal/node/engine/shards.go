@@ -9,6 +9,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
@@ -19,6 +20,8 @@ const (
 	lossCheckInterval = 500 * time.Millisecond
 )
 
+var lossRecordWork = replica.Work{Effect: "moved tokens wait until the catalog has recorded a forced restore", Action: replica.RetryAction}
+
 // RunLossRecords records in the catalog the forced restores of the grown tables that this node leads, until ctx ends. See manifest.Table.LossPosition.
 func (e *Engine) RunLossRecords(ctx context.Context) {
 	for wait.Sleep(ctx, lossCheckInterval) {
@@ -26,13 +29,15 @@ func (e *Engine) RunLossRecords(ctx context.Context) {
 			if table.Growths == nil {
 				continue
 			}
+			var err error
 			if position, isNeeded := e.config.Host.FindUnrecordedLoss(table.UUID); isNeeded {
 				recordContext, cancel := context.WithTimeout(ctx, shardCheckTimeout)
-				err := e.config.Catalog.Execute(recordContext, &ddl.RecordLoss{TableUUID: table.UUID, Shard: e.node.Shard, Position: position}, "")
+				err = e.config.Catalog.Execute(recordContext, &ddl.RecordLoss{TableUUID: table.UUID, Shard: e.node.Shard, Position: position}, "")
 				if cancel(); err != nil && ctx.Err() == nil {
-					e.config.Logger.Warn("moved tokens wait until the catalog has recorded a forced restore", "table", ddl.GetName(table).String(), "error", err)
+					e.config.Logger.Warn(lossRecordWork.Effect, "table", ddl.GetName(table).String(), "error", err)
 				}
 			}
+			e.config.Host.ReportWork(table.UUID, lossRecordWork, err)
 		}
 	}
 }

@@ -109,8 +109,8 @@ func (l *Log) Add(record Record) bool {
 	return true
 }
 
-// Run writes the records until ctx ends.
-func (l *Log) Run(ctx context.Context, logger *slog.Logger) {
+// Run writes the records until ctx ends. It passes the result of each write to reportResult.
+func (l *Log) Run(ctx context.Context, logger *slog.Logger, reportResult func(error)) {
 	ticker := time.NewTicker(flushInterval)
 	defer ticker.Stop()
 	for hasFailed := false; ctx.Err() == nil; {
@@ -121,7 +121,8 @@ func (l *Log) Run(ctx context.Context, logger *slog.Logger) {
 		}
 		l.fileMutex.Lock()
 		err := l.flush()
-		if l.fileMutex.Unlock(); err != nil && !hasFailed {
+		l.fileMutex.Unlock()
+		if reportResult(err); err != nil && !hasFailed {
 			hasFailed = true
 			logger.Warn("system.query_log lacks records that could not be written; this is logged once", "error", err)
 		}

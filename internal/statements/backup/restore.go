@@ -14,6 +14,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	rules "lodestone.example/lodestone.git/internal/protocol/backup"
+	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
@@ -244,6 +245,8 @@ func (r *statementRun) waitForIndexes(ctx context.Context, tables []*restoredTab
 
 func (s *Service) getStagingPrefix() string { return stagingPrefix + s.NodeName + "." }
 
+var stagingDropWork = replica.Work{Effect: "the staging tables of a RESTORE are not dropped yet", Action: replica.RetryAction}
+
 // DropAbandonedTables drops the staging tables of this node whose RESTORE has ended, also in an earlier process, until ctx ends.
 func (s *Service) DropAbandonedTables(ctx context.Context) {
 	for wait.Sleep(ctx, stagingCheckInterval) {
@@ -256,12 +259,14 @@ func (s *Service) DropAbandonedTables(ctx context.Context) {
 			}
 		}
 		if names == nil {
+			s.Host.ReportNodeWork(stagingDropWork, nil)
 			continue
 		}
 		dropContext, cancel := context.WithTimeout(ctx, cleanupTimeout)
 		err := s.Catalog.Execute(dropContext, &sql.DropTable{Tables: names, IfExists: true}, "")
-		if cancel(); err != nil && ctx.Err() == nil {
-			s.Logger.Warn("the staging tables of a RESTORE are not dropped yet", "tables", fmt.Sprint(names), "error", err)
+		cancel()
+		if s.Host.ReportNodeWork(stagingDropWork, err); err != nil && ctx.Err() == nil {
+			s.Logger.Warn(stagingDropWork.Effect, "tables", fmt.Sprint(names), "error", err)
 		}
 	}
 }

@@ -2,6 +2,8 @@ package streams
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/stream"
+	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
@@ -28,16 +31,20 @@ const (
 	stepTimeout = 20 * time.Second
 )
 
+var handoverWork = replica.Work{Effect: "the move of a stream cannot finish", Action: replica.RetryAction}
+
 // FinishHandovers ends, until ctx does, each handover from this node's shard that the node of its statement has left.
 func (s *Service) FinishHandovers(ctx context.Context) {
 	var state *ddl.State
 	var releasing []*schema.Table // In state.
 	for wait.Sleep(ctx, bindInterval/2+rand.N(bindInterval)) {
+		var failures error
 		for _, table := range releasing {
-			if err := s.bindStreams(ctx, table); err != nil && ctx.Err() == nil {
-				s.Logger.Debug("the handover of a stream has not ended, and will be tried again", "table", table.GetQualifiedName(), "error", err)
+			if err := s.bindStreams(ctx, table); err != nil {
+				failures = errors.Join(failures, fmt.Errorf("table %s: %w", table.GetQualifiedName(), err))
 			}
 		}
+		s.Host.ReportNodeWork(handoverWork, failures)
 		if current := s.Catalog.GetState(); current != state {
 			state, releasing = current, slices.DeleteFunc(current.ListStoredTables(), func(table *schema.Table) bool { return !s.hasRelease(table) })
 		}

@@ -44,15 +44,16 @@ type nodeReport struct {
 	Groups         []shard.GroupStatus
 	Restores       []shard.RestoreReport
 	Kafka          []kafka.Status
-	DuplicateNodes []string // Those of its shard that run as more than one process.
-	AbandonedFiles []string // The result of Host.ListAbandonedFiles.
-	StampError     string   // The result of Host.CheckStamps.
-	Error          string   // Replaces the other fields. The collecting node sets it, unless IsBlocked.
-	IsBlocked      bool     // Error says that a stalled disk blocks the node's report.
-	IsMismatched   bool     // Error is the node's refusal of the handshake.
-	LinkError      string   // Set by the collecting node if the report has arrived only through a relay.
-	RelayNode      string   // The relay of LinkError.
-	UnlinkedNodes  []string // The other nodes of its shard to which it has no link.
+	WorkFailures   []shard.WorkFailure // The result of Host.ListNodeWorkFailures. Nodes of format 4 omit and ignore it.
+	DuplicateNodes []string            // Those of its shard that run as more than one process.
+	AbandonedFiles []string            // The result of Host.ListAbandonedFiles.
+	StampError     string              // The result of Host.CheckStamps.
+	Error          string              // Replaces the other fields. The collecting node sets it, unless IsBlocked.
+	IsBlocked      bool                // Error says that a stalled disk blocks the node's report.
+	IsMismatched   bool                // Error is the node's refusal of the handshake.
+	LinkError      string              // Set by the collecting node if the report has arrived only through a relay.
+	RelayNode      string              // The relay of LinkError.
+	UnlinkedNodes  []string            // The other nodes of its shard to which it has no link.
 	// FailedLinkNodes are those of UnlinkedNodes for which Host.HasLinkFailed is true.
 	FailedLinkNodes []string
 	// HasReadRegistry says that a quorum of etcd has answered a read for this report.
@@ -148,6 +149,7 @@ func (h *Handler) buildNodeReport(ctx context.Context) *nodeReport {
 		Groups:         h.config.Host.GetStatus(ctx, shard.StatusRequest{}),
 		Restores:       keepNewestRestores(h.config.Host.ListRestores()),
 		Kafka:          h.config.ListKafkaStatuses(),
+		WorkFailures:   h.config.Host.ListNodeWorkFailures(),
 		DuplicateNodes: h.config.Host.ListDuplicateNodes(),
 		FormatVersion:  h.config.Host.GetFormatVersion(), MaxFormatVersion: clusterformat.Current,
 	}

@@ -217,6 +217,9 @@ func (e *evaluator) evaluateNode(node topology.Node) {
 	if report.DiskFreeBytes < getMinimumFreeBytes(report.DiskTotalBytes) {
 		addProblem(fmt.Sprintf("disk is nearly full: %d MiB are free", report.DiskFreeBytes>>20), `See "Disk full" in docs/runbook.md.`)
 	}
+	for _, failure := range report.WorkFailures {
+		addProblem(failure.Description, failure.Action)
+	}
 	for _, group := range report.Groups {
 		e.groups[group.Group] = append(e.groups[group.Group], group)
 		// The replica of a table whose creation was given up stays on its disk.

@@ -95,6 +95,9 @@ func TestEvaluateCluster(t *testing.T) {
 		"one disk full and one node down": {func(o *observation) {
 			o.reports["s1r1"].Groups[0].StorageError, o.reports["s1r3"] = "full", &nodeReport{Error: "refused"}
 		}, Critical, "cannot be stored on s1r1"},
+		"failing work of a node": {func(o *observation) {
+			o.reports["s2r3"].WorkFailures = []shard.WorkFailure{{Description: "it fails: no space", Action: "Free some."}}
+		}, Degraded, "s2r3 it fails: no space  Free some."},
 		"part limit": {func(o *observation) {
 			o.reports["s1r1"].Groups[0].PartLimitError = "too many parts"
 		}, Critical, "inserts are refused: too many parts"},

@@ -57,6 +57,7 @@ var (
 		newGroupGauge("salvage_pending", "Parts of a forked history that wait to be replayed.", func(s shard.GroupStatus) float64 { return float64(s.SalvageCount) }),
 		newGroupGauge("salvage_held", "Files with inserts that wait for `lodestone salvage`.", func(s shard.GroupStatus) float64 { return float64(s.UnresolvedSalvageCount) }),
 	}
+	nodeWorkDescription        = prometheus.NewDesc("lodestone_node_work_failing", "1 if background work that belongs to no replica keeps failing.", nil, nil)
 	diskFreeDescription        = prometheus.NewDesc("lodestone_disk_free_bytes", "Free space on the file system of the data directory.", nil, nil)
 	diskTotalDescription       = prometheus.NewDesc("lodestone_disk_total_bytes", "Size of the file system of the data directory.", nil, nil)
 	lastRestoreDescription     = prometheus.NewDesc("lodestone_last_restore_timestamp_seconds", "When this node last republished a registry.", nil, nil)
@@ -91,6 +92,7 @@ func (c groupCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(shardDescription, float64(node.Shard))
 	sendGauge(shardCountDescription, float64(c.handler.config.Topology.GetShardCount()))
 	sendGauge(formatVersionDescription, float64(report.FormatVersion))
+	sendGauge(nodeWorkDescription, convertFlag(len(report.WorkFailures) > 0))
 	sendGauge(diskFreeDescription, float64(report.DiskFreeBytes))
 	sendGauge(diskTotalDescription, float64(report.DiskTotalBytes))
 	connectionCount, callCount := c.handler.config.PeerServer.GetLoad()

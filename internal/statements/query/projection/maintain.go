@@ -41,10 +41,14 @@ type schedule struct {
 	failure              error
 }
 
-// Run keeps the caches current until ctx ends.
-func (s *Store) Run(ctx context.Context) {
+// Run keeps the caches current until ctx ends. It passes the result of each round to reportResult.
+func (s *Store) Run(ctx context.Context, reportResult func(error)) {
 	for ctx.Err() == nil {
-		if isPending, _ := s.runRound(ctx, func(*plan.Projection) bool { return true }, false); isPending {
+		isPending, err := s.runRound(ctx, func(*plan.Projection) bool { return true }, false)
+		if errcode.Is(err, errcode.AllReplicasAreStale) || errcode.Is(err, errcode.TableIsReadOnly) { // It waits for its replica, which has its own status.
+			err = nil
+		}
+		if reportResult(err); isPending {
 			continue
 		}
 		select {

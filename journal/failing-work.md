@@ -1,0 +1,24 @@
+# One mechanism for background work that keeps failing
+
+**Problem.** Several bugs ([HANG-303](bugs/HANG-303.md), [HANG-304](bugs/HANG-304.md), [HANG-305](bugs/HANG-305.md)) stopped work for good under `HEALTHY`. Each loop logged its errors, and only a few had a field in the status.
+
+**Method.** Every loop of a node that repeats work was listed, by its calls of `wait.Sleep`, its tickers and its warnings, and compared with what `status` shows.
+
+**Decision.** A loop passes the result of each attempt to `Host.ReportWork`, or to `Host.ReportNodeWork` if it belongs to no replica. From the second failure in a row until a success, the health is `DEGRADED`,
+the problem has the error, and a gauge feeds an alert. A new loop needs one call, and no change of the status, the page or the alerts.
+
+| Work | Was | Is |
+| --- | --- | --- |
+| Deletes, expiries | Reported | The same |
+| Fetches, the transfer of a manifest, the reading of block IDs | `DEGRADED`, with "None. It catches up by itself" and no cause | Reported until the replica is in sync |
+| The scrub, the sweep of block IDs, the record of a forced restore | A log line | Reported. A failed scrub starts again after 30 s, not after up to an hour. |
+| The query log, states of projections and views, staging tables of a `RESTORE` | A log line | Reported for the node |
+| The move of a stream | A debug line | Reported for the node |
+| Merges, salvage, the catalog, Kafka, the registry | Their own fields, which `OPTIMIZE`, the runbook and nodes of format 4 read | The same |
+| The automatic balancing of streams, the record of a passed window | A log line, or nothing | The same. They only save work, and what stops them has its own problem. |
+
+**Options.** A failure could expire unless it is repeated, which would spare each loop the report of "no longer due". But the intervals range from 0.5 s to an hour, and an expiry would hide the slow loops. Counting log lines would count those that a node recovers from at once.
+
+**Limit.** An attempt that never returns reports nothing. Work that can block needs a timeout, as deletes have.
+
+**Tests.** `TestFailingWorkOfNodeLowersHealthUntilItSucceeds` and `TestStatusNamesCauseOfFailingFetch`. The other calls have no test of their own.
