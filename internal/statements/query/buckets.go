@@ -41,6 +41,8 @@ type exchangeInput struct {
 	Layout    operator.BucketLayout
 	Holders   []holder
 	HostName  string // Of the coordinator, whose steps the reducer runs.
+
+	skippedTargets []string // Only the coordinator has them.
 }
 
 // offerStates makes this node a holder of aggregation, and returns true, if its states are large enough.

@@ -37,7 +37,7 @@ var errExchanged = errors.New("the states are in an exchange")
 
 // exchange collects the holders of one aggregation. It is safe for concurrent use.
 type exchange struct {
-	input exchangeInput // Its Layout and Holders are guarded by mutex.
+	input exchangeInput // Its Layout, Holders and skippedTargets are guarded by mutex.
 
 	mutex  sync.Mutex
 	leases []*lease
@@ -78,6 +78,16 @@ func (e *exchange) addHolder(nodeName string, held *lease) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.input.Holders, e.leases = append(e.input.Holders, holder{NodeName: nodeName, LeaseID: held.id}), append(e.leases, held)
+}
+
+// addSkippedTarget keeps the reducers off the shard of targetName. e can be nil.
+func (e *exchange) addSkippedTarget(targetName string) {
+	if e == nil {
+		return
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.input.skippedTargets = append(e.input.skippedTargets, targetName)
 }
 
 // collectStates runs the fragment. If a replica has become a holder, so does this node, and it returns errExchanged.
@@ -144,12 +154,27 @@ func (d *distribution) buildReducers(ctx context.Context, groupFields []column.F
 	return d.environment.Apply(groups, laterSteps)
 }
 
-// listReducers returns a target for each bucket. Any node can merge one, so it has the replicas of two shards as candidates.
+// listReducers returns a target for each bucket. Any node can merge one. Its candidates are the replicas of two shards that the
+// statement has not skipped, and then a holder, which the statement needs anyway.
 func (d *distribution) listReducers() []*target {
-	shards, targets := d.config.Topology.ListShards(), make([]*target, d.fragment.Exchange.Layout.Count)
+	input := d.fragment.Exchange
+	var shards [][]string // The first is that of this node.
+	allShards := d.config.Topology.ListShards()
+	for offset := range allShards {
+		if index := (d.node.Shard - 1 + offset) % len(allShards); offset == 0 || !slices.Contains(input.skippedTargets, formatShardTarget(index)) {
+			shards = append(shards, d.orderReplicas(allShards[index]))
+		}
+	}
+	targets := make([]*target, input.Layout.Count)
 	for bucket := range targets {
-		name, index := fmt.Sprintf("bucket %d", bucket+1), d.node.Shard-1+bucket
-		targets[bucket] = d.newTarget(name, name, slices.Concat(d.orderReplicas(shards[index%len(shards)]), d.orderReplicas(shards[(index+1)%len(shards)]))...)
+		var nodeNames []string
+		for _, nodeName := range slices.Concat(shards[bucket%len(shards)], shards[(bucket+1)%len(shards)], []string{input.Holders[bucket%len(input.Holders)].NodeName}) {
+			if !slices.Contains(nodeNames, nodeName) {
+				nodeNames = append(nodeNames, nodeName)
+			}
+		}
+		name := fmt.Sprintf("bucket %d", bucket+1)
+		targets[bucket] = d.newTarget(name, name, nodeNames...)
 		targets[bucket].bucket = bucket
 	}
 	return targets

@@ -39,6 +39,7 @@ func TestExchangeMatchesCoordinator(t *testing.T) {
 	var bucketCount atomic.Int64
 	node.cluster.interceptBuckets(func(*testNode) error { bucketCount.Add(1); return nil })
 	const multiplied = " FROM visits ARRAY JOIN [id, id + 1000000, user] AS event"
+	// The states of a shard must exceed fragment.OfferBytes without the hash tables of the workers, whose size at the end varies.
 	for _, text := range []string{
 		"SELECT campaign, uniq(event), hostName()" + multiplied + " GROUP BY campaign ORDER BY campaign",
 		"SELECT count() - uniqExact(event), min(url), avg(id), uniq(user), uniqExactIf(url, id % 3 = 0)" + multiplied,
@@ -48,7 +49,7 @@ func TestExchangeMatchesCoordinator(t *testing.T) {
 		"SELECT n, count() FROM (SELECT count() AS n FROM visits GROUP BY url) GROUP BY n WITH TOTALS ORDER BY n",
 		"SELECT uniqExact(url), sum(n) FROM (SELECT url, count() AS n FROM visits GROUP BY url, user)",
 		"SELECT DISTINCT count() AS n FROM visits GROUP BY user ORDER BY n LIMIT 5",
-		"SELECT count() FROM (SELECT user FROM visits GROUP BY user LIMIT 1234)",
+		"SELECT count() FROM (SELECT url FROM visits GROUP BY url LIMIT 1234)",
 		"SELECT count() FROM visits WHERE id IN (SELECT user FROM visits GROUP BY user HAVING count() > 5)",
 		"SELECT sum(n * number) FROM (SELECT user, count() AS n FROM visits GROUP BY user) AS a JOIN numbers(999) AS b ON user = number",
 		"SELECT campaign, user, count() AS n FROM visits GROUP BY ROLLUP(campaign, user) ORDER BY n DESC, campaign, user LIMIT 200",
@@ -146,4 +147,19 @@ func TestExchangeReportsRepeatedLoss(t *testing.T) {
 	if snapshotCount.Load() != 1+maximumExchangeRestarts {
 		t.Errorf("the statement started %d times, expected %d", snapshotCount.Load(), 1+maximumExchangeRestarts)
 	}
+}
+
+// Both shards whose replicas would merge the second bucket are down. The query skips them, or the table lacks them.
+func TestExchangeAvoidsUnavailableShards(t *testing.T) {
+	t.Parallel()
+	node, _ := startSpillingCluster(t, 4)
+	c := node.cluster
+	for name, server := range c.network.Servers {
+		if strings.HasPrefix(name, "s3") || strings.HasPrefix(name, "s4") {
+			server.Close()
+		}
+	}
+	c.checkQueryResult("SELECT uniqExact(id), uniqExact(id + 1) FROM visits"+smallMemory+", skip_unavailable_shards = 1", "300000\t300000\n", true)
+	c.tables["visits"].ShardCount = 2
+	c.checkQueryResult("SELECT uniqExact(id), uniqExact(id + 1) FROM visits"+smallMemory, "300000\t300000\n", false)
 }

@@ -20,34 +20,6 @@ func TestExpectedFailureStepsOfCoordinatorNeedNoSlot(t *testing.T) {
 	c.checkQueryResult("SELECT sum(a.number + b.number) FROM numbers(1000) AS a CROSS JOIN numbers(1000) AS b", "999000000\n", false)
 }
 
-// HANG-310. The coordinator has a table of keys for each shard, and those never spill.
-func TestExpectedFailureDistinctOnManyShardsExceedsMemory(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 16)
-	c.createTable("CREATE TABLE urls ENGINE = MergeTree PARTITION BY id % 1 ORDER BY (id) AS " +
-		"SELECT number AS id, leftPad(toString(number), 200, 'x') AS url FROM numbers(96000)")
-	node := c.nodes["s1r1"]
-	node.attachDisk(1 << 40)
-	_, _, err := node.runFormatted("SELECT DISTINCT url FROM urls SETTINGS max_memory_usage = 18000000, max_threads = 1", "Null")
-	checkError(t, err, errcode.MemoryLimitExceeded, "the limit is 18000000")
-}
-
-// HANG-310. The second bucket has only the replicas of shards 2 and 3 as candidates.
-func TestExpectedFailureExchangeNeedsSkippedShards(t *testing.T) {
-	t.Parallel()
-	node, _ := startSpillingCluster(t, 3)
-	c := node.cluster
-	for name, server := range c.network.Servers {
-		if !strings.HasPrefix(name, "s1") {
-			server.Close()
-		}
-	}
-	const suffix = " FROM visits" + smallMemory + ", skip_unavailable_shards = 1"
-	c.checkQueryResult("SELECT count()"+suffix, "200000\n", true)
-	_, _, err := node.runFormatted("SELECT uniqExact(id)"+suffix, "TSV")
-	checkError(t, err, errcode.AllConnectionTriesFailed, "bucket 2")
-}
-
 // startClusterWithMissedDrop returns two shards without a registry, of which the second has not logged the last drop.
 func startClusterWithMissedDrop(t *testing.T) *testCluster {
 	c := startCluster(t, 2)

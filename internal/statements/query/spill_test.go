@@ -261,3 +261,22 @@ func TestConcurrentLargeQueriesShareNodeMemory(t *testing.T) {
 	}
 	queries.Wait()
 }
+
+// The coordinator has a consumer for each shard, however few threads the query has.
+func TestStepsOfCoordinatorSpillWithManyShards(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 16)
+	c.createTable("CREATE TABLE urls ENGINE = MergeTree PARTITION BY id % 1 ORDER BY (id) AS " +
+		"SELECT number AS id, leftPad(toString(number), 200, 'x') AS url FROM numbers(96000)")
+	node := c.nodes["s1r1"]
+	node.attachDisk(1 << 40)
+	for _, text := range []string{
+		"SELECT DISTINCT url FROM urls", "SELECT DISTINCT url FROM urls ORDER BY url", "SELECT url FROM urls ORDER BY url",
+		"SELECT url FROM (SELECT url FROM urls UNION ALL SELECT url FROM urls WHERE id = 0) GROUP BY url",
+	} {
+		_, statistics, err := node.runFormatted(text+" SETTINGS max_memory_usage = 18000000, max_threads = 1", "Null")
+		if statistics.ResultRows != 96000 || err != nil {
+			t.Errorf("%s: %d rows, error %v; expected 96000", text, statistics.ResultRows, err)
+		}
+	}
+}

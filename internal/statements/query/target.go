@@ -321,6 +321,7 @@ func (t *target) trySkip() bool {
 		return false
 	}
 	t.storePin(pinnedState{skipCause: cmp.Or(t.pin.skipCause, t.describeFailure())})
+	t.exchange.addSkippedTarget(t.name)
 	t.markStarted()
 	return true
 }

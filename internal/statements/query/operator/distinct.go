@@ -17,9 +17,9 @@ type keyTable struct {
 	rows        []uint32
 }
 
-func (e *Environment) newKeyTable(fields []column.Field, keys []string) *keyTable {
+func newKeyTable(memory *Memory, fields []column.Field, keys []string) *keyTable {
 	indexes := findFields(fields, slices.Compact(slices.Sorted(slices.Values(keys))))
-	return &keyTable{indexes: indexes, table: hashtable.New(listTypes(gatherByIndex(fields, indexes))), reservation: e.Memory.NewReservation()}
+	return &keyTable{indexes: indexes, table: hashtable.New(listTypes(gatherByIndex(fields, indexes))), reservation: memory.NewReservation()}
 }
 
 func (k *keyTable) insert(block *column.Block) (*hashtable.Assignment, error) {
@@ -49,7 +49,7 @@ const maximumWorkerKeys = 1 << 16
 // applyDistinct keeps the order of input, whose rows have been partitioned on disk depth times.
 func (e *Environment) applyDistinct(input Stream, step *plan.Distinct, depth int) Stream {
 	return Stream{Fields: input.Fields, GetTotals: input.GetTotals, Run: func(ctx context.Context, newConsumer func() Consumer) error {
-		shared, next := e.newKeyTable(input.Fields, step.Keys), newConsumer()
+		shared, next := newKeyTable(e.Memory, input.Fields, step.Keys), newConsumer()
 		defer shared.reservation.Release()
 		overflow := &distinctOverflow{environment: e, step: step, fields: input.Fields, depth: depth + 1}
 		defer overflow.releaseResources()
@@ -59,13 +59,15 @@ func (e *Environment) applyDistinct(input Stream, step *plan.Distinct, depth int
 			}
 			return shared.emitNewRows(block, next)
 		})
+		// The tables of the consumers cannot spill, so they share one bound. A coordinator has a consumer for each shard.
+		workerMemory, limitBytes := NewMemory(e.Memory, "", 0), int64(e.ThreadCount*e.getWorkerLimitBytes())
 		err := input.Run(ctx, func() Consumer {
 			if depth > 0 {
 				return emitShared
 			}
-			own := e.newKeyTable(input.Fields, step.Keys)
+			own := newKeyTable(workerMemory, input.Fields, step.Keys)
 			return func(block *column.Block) error {
-				if own != nil && (own.table.Len() > maximumWorkerKeys || own.reservation.sizeBytes > e.getWorkerLimitBytes()) {
+				if own != nil && (own.table.Len() > maximumWorkerKeys || workerMemory.GetUsedBytes() > limitBytes) {
 					own.reservation.Release()
 					own = nil
 				}
@@ -75,7 +77,7 @@ func (e *Environment) applyDistinct(input Stream, step *plan.Distinct, depth int
 				return own.emitNewRows(block, emitShared)
 			}
 		})
-		if err != nil || overflow.writer == nil {
+		if workerMemory.Release(); err != nil || overflow.writer == nil {
 			return err
 		}
 		shared.table, overflow.finder = nil, nil
@@ -86,7 +88,7 @@ func (e *Environment) applyDistinct(input Stream, step *plan.Distinct, depth int
 
 func (e *Environment) applyLimitBy(input Stream, step *plan.LimitBy) Stream {
 	return Stream{Fields: input.Fields, GetTotals: input.GetTotals, Run: func(ctx context.Context, newConsumer func() Consumer) error {
-		keys, next := e.newKeyTable(input.Fields, step.Keys), newConsumer()
+		keys, next := newKeyTable(e.Memory, input.Fields, step.Keys), newConsumer()
 		defer keys.reservation.Release()
 		var counts []uint64
 		return input.RunSerial(ctx, func(block *column.Block) error {
