@@ -277,7 +277,7 @@ func (g *group) observeState() {
 		g.startFetch(fetch)
 	}
 	g.salvager.ObserveState()
-	g.deliverer.ObserveState(status.IsLeader)
+	g.deliverer.ObserveState()
 	if g.machine.NeedsStorageProbes() && !g.isProbingReplicas {
 		g.startReplicaProbe()
 	}

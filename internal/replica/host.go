@@ -37,6 +37,7 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/journal"
 	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/replica/recovery"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/merge"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -134,6 +135,7 @@ type Host struct {
 	stageSyncSlots, fetchSyncSlots chan struct{}
 	prefixCount                    atomic.Int32        // See maxPrefixCount.
 	fetchSlots                     *semaphore.Weighted // See fetchSlotCount.
+	spoolMemory                    recovery.SpoolMemory
 	// deleteSlots has an element for each part that a delete rewrites.
 	deleteSlots     chan struct{}
 	conditionMemory *conditionMemory

@@ -3,7 +3,6 @@ package replica_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -16,12 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
-	"lodestone.example/lodestone.git/internal/foundation/schema"
-	"lodestone.example/lodestone.git/internal/protocol/identity"
-	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica"
-	"lodestone.example/lodestone.git/internal/replica/diskbudget"
 	"lodestone.example/lodestone.git/internal/replica/partpack"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -118,50 +113,5 @@ func TestExpectedFailureFailedSyncBlocksDeletes(t *testing.T) {
 			return nil
 		}
 		return err
-	})
-}
-
-// HANG-303. The queue can fill a disk up to the limit of inserts, which also applies to the temporary files of its delivery.
-func TestExpectedFailureFullDiskBlocksDelivery(t *testing.T) {
-	t.Parallel()
-	shards := shardtest.NewCluster(t, shardtest.StartEtcd(t), "main", 2)
-	queue, home, table := shards[0], shards[1], new(*shardtest.Table)
-	table.ShardCount, table.QueueState = len(shards), schema.QueuePresent
-	for _, s := range shards {
-		s.Create()
-		table = s.ApplyDefinition(*table)
-	}
-	var blockID schema.BlockID
-	for number := 0; number == 0 || identity.SelectShard(blockID, len(shards)) != 2; number++ {
-		blockID = identity.MakeTokenID(fmt.Sprint(number))
-	}
-	home.Stop(0, 1, 2)
-	queue.WaitUntil("the insert is queued", func(ctx context.Context) error {
-		return queue.TryInsertInto(ctx, table, insertqueue.MaskID(blockID), []string{manifest.MakeQueuedPartition(2, "0")}, 0).Err
-	})
-	queue.Sync()
-	for _, r := range queue.Replicas {
-		r.Disk.SetFreeBytes(diskbudget.GetReservedBytes(shardtest.CapacityBytes))
-	}
-	home.Start(0, 1, 2)
-	queue.WaitUntil("the delivery fails for lack of space", func(context.Context) error {
-		queues := queue.Replicas[queue.FindLeader()].GetStatus().Queues
-		if len(queues) == 0 {
-			t.Fatal("the queue was delivered, expected it to stay")
-		} else if !strings.Contains(queues[0].LastError, "is full") {
-			return fmt.Errorf("the delivery has the error %q", queues[0].LastError)
-		}
-		return nil
-	})
-	home.Verify(nil)
-
-	for _, r := range queue.Replicas {
-		r.Disk.SetFreeBytes(shardtest.CapacityBytes)
-	}
-	home.WaitUntil("the insert is delivered", func(context.Context) error {
-		if len(home.ReadShares(home.Replicas[0])) == 0 {
-			return errors.New("the home has no rows")
-		}
-		return nil
 	})
 }

@@ -176,6 +176,12 @@ func (g *group) acquireRejectedPartitions(index uint64) (versions []*partstore.P
 	return versions
 }
 
+func (g *group) reportDelivery(home int, err error) {
+	g.workFailures.record(Work{
+		Effect: fmt.Sprintf("queued inserts cannot be delivered to shard %d", home), Action: `See "The insert queue grows" in docs/runbook.md.`,
+	}, err)
+}
+
 // listQueues runs under the mutex.
 func (g *group) listQueues() (queues []shard.QueueStatus) {
 	for _, backlog := range g.machine.ListBacklogs() {

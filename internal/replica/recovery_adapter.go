@@ -25,6 +25,7 @@ func createRecoveryConfig(g *group) recovery.Config {
 	return recovery.Config{
 		ID: g.id, Replica: h.node.Replica, NodeNames: h.names, Group: recoveryGroup{g}, Machine: g.machine, Blocks: g.journal,
 		Files: recoveryFiles{g}, FS: g.files.FS, Shards: h.config.Shards, PeerClient: h.config.PeerClient, MergeBudget: h.merges.memory, Logger: g.logger,
+		SpoolMemory: &h.spoolMemory, ReportDelivery: g.reportDelivery,
 		ReportFailedDefault: g.reportFailedDefault, FormatVersion: h.GetFormatVersion, DiscardListPath: g.files.GetPath(discardListFile),
 		SalvageDirectory: g.files.GetPath(partstore.SalvageDirectory), DetachedDirectory: g.files.GetPath(partstore.DetachedDirectory), ShadowDirectory: h.getPath(shadowDirectory),
 	}
@@ -108,7 +109,10 @@ func (r recoveryFiles) CreateScratchFile(sizeBytes uint64) (merge.ScratchFile, e
 	return r.g.createScratchFile(sizeBytes)
 }
 
-func (r recoveryFiles) LimitWrites(file vfs.File) vfs.File {
+func (r recoveryFiles) LimitWrites(file vfs.File, isInsert bool) vfs.File {
+	if !isInsert {
+		return r.g.host.budget.WrapDeliveryFile(file)
+	}
 	return r.g.host.budget.WrapInsertFile(file)
 }
 

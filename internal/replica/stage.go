@@ -82,6 +82,9 @@ func (g *group) stageParts(ctx context.Context, request *shard.StageRequest, sou
 	}
 	defer releaseSlot()
 	reservation, err := g.host.budget.Reserve(sizeBytes, true)
+	if err != nil && request.IsDelivery {
+		reservation, err = g.host.budget.ReserveForDelivery(sizeBytes)
+	}
 	if err != nil {
 		g.recordStageResult(sizeBytes, err)
 		return err

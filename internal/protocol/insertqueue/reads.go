@@ -38,6 +38,19 @@ func ListHomes(state *manifest.Manifest) (homes []int) {
 	return slices.Compact(homes)
 }
 
+// FindOldestIndex returns the OldestIndex of the Backlog of home, or 0, at a cost that does not grow with the queue.
+func FindOldestIndex(state *manifest.Manifest, home int) (oldestIndex uint64) {
+	for id, partition := range state.Partitions {
+		if manifest.GetQueuedHome(id) != home {
+			continue
+		}
+		if parts := partition.GetAttachedParts(); len(parts) > 0 && (oldestIndex == 0 || parts[0].Max < oldestIndex) {
+			oldestIndex = parts[0].Max
+		}
+	}
+	return oldestIndex
+}
+
 // ListBacklogs returns the queue of a shard, by home.
 func ListBacklogs(state *manifest.Manifest) []Backlog {
 	backlogs := map[int]Backlog{}

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/takeover"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/growth"
 	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
@@ -25,9 +27,14 @@ const (
 	deliveryTimeout    = time.Minute
 	deliveryRetryDelay = 200 * time.Millisecond
 	maxParallelLookups = 32
+	// deliveryTakeoverStep lets both followers try within the 10 s for which a query waits.
+	deliveryTakeoverStep = 2 * time.Second
+	// standbyInterval separates the checks of a follower that does not deliver.
+	standbyInterval = 500 * time.Millisecond
 )
 
-// Deliverer empties the insert queue of a group while this replica leads it. Package insertqueue makes its decisions.
+// Deliverer empties the insert queue of a group while this replica leads it, or by the rule of package takeover. Concurrent deliveries are
+// safe, because the home deduplicates them. Package insertqueue makes its decisions.
 type Deliverer struct {
 	groupClient
 	// The mutex guards the fields below. lastErrors has a key for each home with a running task.
@@ -41,17 +48,12 @@ func NewDeliverer(config Config) *Deliverer {
 }
 
 // ObserveState starts a task for each home with queued inserts. It runs under the mutex.
-func (d *Deliverer) ObserveState(isLeader bool) {
-	var queued manifest.Amount
-	if isLeader {
-		queued = d.Machine.Inventory().GetTotals().Queued
-	}
+func (d *Deliverer) ObserveState() {
+	queued := d.Machine.Inventory().GetTotals().Queued
 	if queued == d.observed {
 		return
 	}
-	if d.observed = queued; !isLeader {
-		return
-	}
+	d.observed = queued
 	for _, home := range insertqueue.ListHomes(d.Machine.Manifest()) {
 		if _, isRunning := d.lastErrors[home]; !isRunning {
 			d.lastErrors[home] = nil
@@ -63,34 +65,117 @@ func (d *Deliverer) ObserveState(isLeader bool) {
 // GetError returns why the last delivery to home has failed, or nil. It runs under the mutex.
 func (d *Deliverer) GetError(home int) error { return d.lastErrors[home] }
 
-// deliverBacklog returns when nothing is queued for home, or the replica no longer leads.
+// deliverBacklog returns when nothing is queued for home.
 func (d *Deliverer) deliverBacklog(ctx context.Context, home int) {
-	for err := error(nil); ctx.Err() == nil; {
-		var runs []*deliveryRun
-		isNeeded := false
-		d.Group.RunLocked(func() {
-			if isNeeded = d.Machine.GetStatus().IsLeader && slices.Contains(insertqueue.ListHomes(d.Machine.Manifest()), home); !isNeeded {
-				delete(d.lastErrors, home)
-				return
-			}
-			if err != nil && d.lastErrors[home] == nil {
-				d.Logger.Warn("queued inserts wait for their home shard", "home", home, "error", err)
-			}
-			d.lastErrors[home], runs = err, d.planRuns(home)
-		})
-		if !isNeeded {
+	var takeoverClock takeover.Clock[uint64]
+	var failedIndex uint64 // The oldest queued entry at the last attempt, if that has failed.
+	for hasDelivered := false; ctx.Err() == nil; {
+		oldestIndex, rank := d.observeBacklog(home)
+		if oldestIndex == 0 {
 			return
 		}
-		if hasFailed := err != nil; runs != nil {
-			err = cmp.Or(wait.RunAll(len(runs), len(runs), func(index int) error {
-				defer d.Files.Unpin(runs[index].files)
-				return runs[index].deliver(ctx, home, hasFailed)
-			})...)
+		if rank != 0 || oldestIndex != failedIndex {
+			d.ReportDelivery(home, nil)
 		}
-		if runs == nil || err != nil {
+		stallTime := takeoverClock.Observe(oldestIndex, time.Now())
+		if !hasDelivered && !rank.IsDue(stallTime, deliveryTakeoverStep) {
+			d.waitForLeadership(ctx)
+			continue
+		}
+		var err error
+		hasDelivered, err = d.deliverOldest(ctx, home, rank == 0, failedIndex != 0)
+		d.recordResult(home, err)
+		if failedIndex = 0; err != nil {
+			failedIndex = oldestIndex
+		}
+		if rank != 0 && !hasDelivered {
+			takeoverClock.Restart(time.Now())
+		} else if rank == 0 && stallTime > 2*deliveryTakeoverStep { // Both followers have had their turn.
+			d.ReportDelivery(home, err)
+		}
+		if !hasDelivered {
 			wait.Sleep(ctx, deliveryRetryDelay)
 		}
 	}
+}
+
+// observeBacklog returns the index of the oldest entry that is queued for home. With 0, the task of home has ended.
+func (d *Deliverer) observeBacklog(home int) (oldestIndex uint64, rank takeover.Rank) {
+	d.Group.RunLocked(func() {
+		status := d.Machine.GetStatus()
+		if rank = takeover.GetShardRank(d.Replica, status.Leader); rank == 0 && !status.IsLeader {
+			rank = takeover.NoRank
+		}
+		if oldestIndex = insertqueue.FindOldestIndex(d.Machine.Manifest(), home); oldestIndex == 0 {
+			delete(d.lastErrors, home)
+		}
+	})
+	if oldestIndex == 0 {
+		d.ReportDelivery(home, nil)
+	}
+	return oldestIndex, rank
+}
+
+// waitForLeadership returns after standbyInterval, or once this replica leads.
+func (d *Deliverer) waitForLeadership(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, standbyInterval)
+	defer cancel()
+	_ = d.Group.WaitUntil(ctx, func() bool { return d.Machine.GetStatus().IsLeader }) // The caller checks again in both cases.
+}
+
+func (d *Deliverer) recordResult(home int, err error) {
+	d.Group.RunLocked(func() {
+		if err != nil && d.lastErrors[home] == nil {
+			d.Logger.Warn("queued inserts wait for their home shard", "home", home, "error", err)
+		}
+		d.lastErrors[home] = err
+	})
+}
+
+// deliverOldest runs the next deliveries to home. It returns false and no error if the replica can deliver nothing now.
+func (d *Deliverer) deliverOldest(ctx context.Context, home int, isLeader, hasFailed bool) (hasDelivered bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
+	defer cancel()
+	if hasFailed || !isLeader {
+		if err := d.Shards.CheckLeader(manifest.GroupID{Table: d.ID.Table, Shard: home}); err != nil { // An insert would ask a dead shard fifty times a second.
+			return false, err
+		}
+	}
+	var position manifest.Position
+	if !isLeader {
+		if position, err = d.confirmHistory(ctx); err != nil {
+			return false, err
+		}
+	}
+	var runs []*deliveryRun
+	d.Group.RunLocked(func() {
+		if isLeader && d.Machine.GetStatus().IsLeader || !isLeader && d.Machine.Manifest().Contains(position) {
+			runs = d.planRuns(home)
+		}
+	})
+	if runs == nil {
+		return false, nil
+	}
+	err = cmp.Or(wait.RunAll(len(runs), len(runs), func(index int) error {
+		defer d.Files.Unpin(runs[index].files)
+		return runs[index].deliver(ctx)
+	})...)
+	return err == nil, err
+}
+
+// confirmHistory returns a position that the leader has confirmed, and this follower has applied. A follower that is behind, or on an
+// abandoned branch, has queued inserts that the group no longer has.
+func (d *Deliverer) confirmHistory(ctx context.Context) (manifest.Position, error) {
+	ctx, cancel := context.WithTimeout(ctx, deliveryTakeoverStep)
+	defer cancel()
+	position, err := d.Shards.ReadPosition(ctx, d.ID)
+	if err == nil {
+		err = d.Group.WaitUntil(ctx, func() bool { return d.Machine.Manifest().Contains(position) })
+	}
+	if err != nil {
+		return position, fmt.Errorf("confirm the queue with its leader: %w", err)
+	}
+	return position, nil
 }
 
 // deliveryRun performs the I/O of one insertqueue.Plan.
@@ -112,6 +197,7 @@ func (d *Deliverer) planRuns(home int) (runs []*deliveryRun) {
 	}
 	for _, plan := range insertqueue.PlanDeliveries(d.Machine.Manifest(), home, readableIndex, insertqueue.GetDeliveryConcurrency(table.ShardCount)) {
 		run := &deliveryRun{replayer: d.createReplayer(), plan: plan}
+		run.isDelivery = true
 		for _, queued := range plan.Parts {
 			run.files = append(run.files, d.Machine.Inventory().ListServedIn(queued)...)
 		}
@@ -120,14 +206,7 @@ func (d *Deliverer) planRuns(home int) (runs []*deliveryRun) {
 	return runs
 }
 
-func (r *deliveryRun) deliver(ctx context.Context, home int, hasFailed bool) error {
-	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
-	defer cancel()
-	if group := (manifest.GroupID{Table: r.table.UUID, Shard: home}); hasFailed {
-		if err := r.group.Shards.CheckLeader(group); err != nil { // An insert would ask a dead shard fifty times a second.
-			return err
-		}
-	}
+func (r *deliveryRun) deliver(ctx context.Context) error {
 	err := r.writeInserts(ctx)
 	if errors.Is(err, part.ErrCorrupt) {
 		for _, handle := range r.pinned {
@@ -180,7 +259,7 @@ func (r *deliveryRun) writeInserts(ctx context.Context) error {
 		return err
 	}
 	return r.group.Group.WaitUntil(ctx, func() bool {
-		return r.group.Machine.Manifest().Index() >= position.Index || !r.group.Machine.GetStatus().IsLeader
+		return r.group.Machine.Manifest().Index() >= position.Index || r.group.Machine.GetStatus().Leader < 0
 	})
 }
 

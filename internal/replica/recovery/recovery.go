@@ -70,8 +70,8 @@ type Files interface {
 	KeepAbandonedColumns(table *schema.Table, sources ...*part.File) error
 	CreateTemporaryPath() string
 	CreateScratchFile(sizeBytes uint64) (merge.ScratchFile, error)
-	// LimitWrites returns file with writes that fail once they would use the space that inserts may not.
-	LimitWrites(file vfs.File) vfs.File
+	// LimitWrites returns file with writes that fail once they would use the space that inserts, or else merges, may not.
+	LimitWrites(file vfs.File, isInsert bool) vfs.File
 	// Send writes the file at path to stream. Receive stores it, verified and durable, at a temporary path.
 	Send(stream *peer.Stream, path string) error
 	Receive(stream *peer.Stream, expected inventory.File) (path string, err error)
@@ -90,6 +90,9 @@ type Config struct {
 	Shards      *shard.Client
 	PeerClient  *peer.Client
 	MergeBudget *merge.Budget
+	SpoolMemory *SpoolMemory // Of the node.
+	// ReportDelivery is Host.ReportWork for the deliveries to home.
+	ReportDelivery func(home int, err error)
 	// ReportFailedDefault is the field of merge.Options.
 	ReportFailedDefault func(part.FailedRow)
 	Logger              *slog.Logger

@@ -4,9 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -36,6 +35,7 @@ type replayer struct {
 	handles         map[*replay.File]*part.File
 	role            reservation.Role
 	isCommanded     bool // An operator has asked for the pass.
+	isDelivery      bool // The files are in the insert queue.
 	deletes         *part.Deletes
 	erasedErrors    map[*part.File]error // The cause of each replay.File.LacksDelete.
 	// isWithheld, if not nil, can leave out an insert that the group lacks, or add to its SavedPartitions.
@@ -225,34 +225,20 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 	return r.replayBatch(ctx, batch.RenumberBlocks(equalIndexes), isConflicting)
 }
 
-func (r *replayer) buildParts(ctx context.Context, plans []*replay.Part, tableVersion uint64) ([]shard.Part, func(), error) {
-	var parts []shard.Part
-	var cleanups []func()
-	release := func() {
-		for _, cleanup := range cleanups {
-			cleanup()
-		}
-	}
+func (r *replayer) buildParts(ctx context.Context, plans []*replay.Part, tableVersion uint64) (parts []shard.Part, release func(), err error) {
+	output := r.group.createSpool(r.isDelivery)
 	for _, plan := range plans {
-		path := r.group.Files.CreateTemporaryPath()
-		output, err := r.group.FS.Create(path, vfs.WriteCategoryUnspecified)
-		if err == nil {
-			cleanups = append(cleanups, func() {
-				r.group.logFailure("remove a replayed part", errors.Join(output.Close(), r.group.FS.Remove(path)))
-			})
-			var built shard.Part
-			built, err = r.buildPart(ctx, r.group.Files.LimitWrites(output), plan, tableVersion)
-			parts = append(parts, built)
-		}
+		built, err := r.buildPart(ctx, output, plan, tableVersion)
 		if err != nil {
-			release()
+			output.remove()
 			return nil, nil, fmt.Errorf("rebuild the rows of partition %s: %w", plan.Partition, err)
 		}
+		parts = append(parts, built)
 	}
-	return parts, release, nil
+	return parts, output.remove, nil
 }
 
-func (r *replayer) buildPart(ctx context.Context, output vfs.File, plan *replay.Part, tableVersion uint64) (shard.Part, error) {
+func (r *replayer) buildPart(ctx context.Context, output *spool, plan *replay.Part, tableVersion uint64) (shard.Part, error) {
 	handles := make([]*part.File, len(plan.Sources))
 	for index, source := range plan.Sources {
 		handles[index] = r.handles[source]
@@ -269,9 +255,10 @@ func (r *replayer) buildPart(ctx context.Context, output vfs.File, plan *replay.
 		}
 		return plan.TakeInsert(sourceIndex, GetBlock(insert))
 	}
+	offset := output.getSize()
 	summary, err := merge.Run(ctx, output, handles, options)
 	return shard.Part{
 		PartitionID: summary.PartitionID, RowCount: summary.RowCount, AttemptIDSum: summary.AttemptIDSum, Blocks: plan.Blocks,
-		File: output, SizeBytes: int64(summary.SizeBytes),
+		File: io.NewSectionReader(output, offset, int64(summary.SizeBytes)), SizeBytes: int64(summary.SizeBytes),
 	}, err
 }

@@ -207,6 +207,7 @@ func (i *insertRun) attempt(ctx context.Context) (replication.Reply, error) {
 	stopRenewals := i.startRenewals(ctx, grant.Ticket)
 	defer stopRenewals()
 	staging := i.newStagedAttempt(i.group, grant.Ticket)
+	staging.request.IsDelivery = i.IsDelivery
 	parts, err := i.buildAndSend(ctx, grant.Delay, selections, staging)
 	if err != nil {
 		go i.releaseTicket(context.WithoutCancel(ctx), i.group, grant.Ticket, false)

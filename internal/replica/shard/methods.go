@@ -35,6 +35,8 @@ type StageRequest struct {
 	Parts  []manifest.NewPart `cbor:"3,keyasint"`
 	// BlockIDs holds, for each part, the ID of one of its inserts.
 	BlockIDs []schema.BlockID `cbor:"4,keyasint"`
+	// IsDelivery says that the parts leave an insert queue. A node that ignores it only refuses them sooner.
+	IsDelivery bool `cbor:"80,keyasint,omitempty"`
 }
 
 // StatusRequest selects groups of one node.

@@ -18,7 +18,7 @@ type QueueStatus struct {
 	Home int `json:"home"`
 	manifest.Amount
 	Age       time.Duration `json:"age_ns"`
-	LastError string        `json:"last_error"` // Of a delivery. Only a leader sets it.
+	LastError string        `json:"last_error"` // Of a delivery by this replica.
 }
 
 // Dequeue removes delivered parts from the insert queue of group, and returns the position of that entry.
