@@ -300,6 +300,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	statements.RegisterMetrics(prometheus.DefaultRegisterer)
 	n.runUntilCleanup(statements.GetKafka().Run)
 	n.runUntilCleanup(statements.RunDeletes)
+	n.runUntilCleanup(statements.RunCleanups)
 	n.runUntilCleanup(statements.GetBackups().DropAbandonedTables)
 	n.runUntilCleanup(statements.RunExpiries)
 	n.runUntilCleanup(statements.RunLossRecords)

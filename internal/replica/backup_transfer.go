@@ -13,6 +13,8 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/takeover"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/conditionstore"
@@ -248,15 +250,19 @@ func (g *group) buildImportedPart(ctx context.Context, request ImportRequest, ou
 	}, partstore.CheckSummary(summary, expected.RowCount, expected.AttemptIDSum)
 }
 
-// FetchCondition returns the condition of an unfinished delete from a replica of the first shard, which every table has.
-func (h *Host) FetchCondition(ctx context.Context, tableUUID, conditionID string) (_ []byte, lastError error) {
-	for _, node := range h.config.Topology.GetReplicas(1) {
+// FetchCondition returns the condition of an unfinished delete from a replica of one of the first shards of table.
+func (h *Host) FetchCondition(ctx context.Context, table *schema.Table, conditionID string) (_ []byte, lastError error) {
+	// This node is asked first, so that no dead node delays it.
+	for index, node := range append([]topology.Node{h.node}, takeover.ListCandidates(h.config.Topology)...) {
+		if node.Shard > table.ShardCount || index > 0 && node.Name == h.node.Name {
+			continue
+		}
 		callContext, cancel := context.WithTimeout(ctx, conditionCallTimeout)
-		content, err := conditionMethod.Call(callContext, h.config.PeerClient, node.Name, &conditionRequest{Table: tableUUID, ID: conditionID})
+		content, err := conditionMethod.Call(callContext, h.config.PeerClient, node.Name, &conditionRequest{Table: table.UUID, ID: conditionID})
 		if cancel(); err == nil && conditionstore.ComputeID(*content) == conditionID {
 			return *content, nil
 		}
 		lastError = cmp.Or(err, lastError)
 	}
-	return nil, errcode.New(errcode.AllReplicasAreStale, "no replica of shard 1 has supplied the condition: %v", lastError)
+	return nil, errcode.New(errcode.AllReplicasAreStale, "no replica has supplied the condition: %v", lastError)
 }

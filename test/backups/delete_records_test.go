@@ -187,3 +187,23 @@ func testRecordWithoutFirstNode(f *fixture) {
 	})
 	f.requireRestoredIDs(table, location, "[2,3,4]")
 }
+
+func TestDeleteIsRecordedWithoutFirstShard(t *testing.T) {
+	const table, location = "default.people", "File('people')"
+	f := startFixture(t, 3, "")
+	f.node = f.ListReplicas(3)[0]
+	f.createPeople(table)
+	f.runStatements("BACKUP TABLE " + table + " TO " + location)
+	mount := unmountDirectory(t, f.directory)
+	f.requireError("DELETE FROM "+table+" WHERE id = 1", errcode.Unfinished)
+	clustertest.KillNodes(f.ListReplicas(1)...)
+	mount()
+	clustertest.WaitUntil(t, "another shard has recorded the DELETE", func() error {
+		if f.listLineageFiles(f.directory, table, "*_*") == nil {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+	clustertest.StartNodes(t, f.ListReplicas(1)...)
+	f.requireRestoredIDs(table, location, "[2,3,4]")
+}

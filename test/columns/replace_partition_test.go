@@ -161,7 +161,7 @@ func testInterruptedReplacement(s *session) {
 	s.expectSums("partial", "1 3 3; 2 3 3")
 	waitForCopy := func(isExpected bool) {
 		clustertest.WaitUntil(s.t, fmt.Sprint("the existence of the copy is ", isExpected), func() error {
-			if paths := s.listPartFiles(s.Nodes[1], "partial", "copy-*"); (paths != nil) != isExpected {
+			if paths := s.listPartFiles(s.Nodes[3], "partial", "copy-*"); (paths != nil) != isExpected {
 				return fmt.Errorf("files %v", paths)
 			}
 			return nil
@@ -178,10 +178,11 @@ func testInterruptedReplacement(s *session) {
 	})
 	waitForCopy(true)
 	isStopped.Store(true)
-	s.Nodes[0].Kill() // Another node than the first must cancel the replacement.
+	clustertest.KillNodes(s.ListReplicas(1)...) // Another shard than the first must cancel the replacement.
 	statement.Wait()
-	s.expectSums("partial", "1 3 3; 2 3 3")
 	waitForCopy(false)
+	clustertest.StartNodes(s.t, s.ListReplicas(1)[1:]...)
+	s.expectSums("partial", "1 3 3; 2 3 3")
 	s.run("ALTER TABLE partial REPLACE PARTITION 2 FROM partial")
 	s.expectSums("partial", "1 3 3; 2 3 3")
 }

@@ -103,7 +103,7 @@ func (e *Engine) checkSeal(ctx context.Context, sourceUUID string) (uint64, erro
 	return source.Seal.Version, nil
 }
 
-// releaseSeal admits inserts again after a statement has failed. If that fails too, RunArchives does it later.
+// releaseSeal admits inserts again after a statement has failed. If that fails too, RunCleanups does it later.
 func (e *Engine) releaseSeal(ctx context.Context, tableUUID string, partitionIDs []string) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), archiveCheckInterval)
 	defer cancel()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/takeover"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
@@ -25,16 +26,15 @@ const (
 // archiveClock has the times at which this node saw the archives of one source advance.
 type archiveClock struct {
 	pendingVersion, sealVersion uint64
-	// stepTime is that of the last change of those versions, or of the last attempt to finish them.
-	stepTime       time.Time
-	archiveTime    time.Time // Of the last archive, or of the last check for inserts.
-	expiryInterval time.Duration
+	pending                     takeover.Clock[[2]uint64] // By those versions.
+	archiveTime                 time.Time                 // Of the last archive, or of the last check for inserts.
+	expiryInterval              time.Duration
 }
 
 // RunArchives starts the archives that no statement asks for, until ctx ends. delayedExpiries delivers the UUIDs of the tables whose TTL
-// waits for one. An archive needs every node, so the first one suffices for all others.
+// waits for one. The other archives are duties of the cluster.
 func (e *Engine) RunArchives(ctx context.Context, delayedExpiries <-chan string) {
-	clocks, isFirstNode := map[string]*archiveClock{}, e.config.Topology.ListNodes()[0] == e.node
+	clocks := map[string]*archiveClock{}
 	ticker := time.NewTicker(archiveCheckInterval)
 	defer ticker.Stop()
 	for {
@@ -45,19 +45,16 @@ func (e *Engine) RunArchives(ctx context.Context, delayedExpiries <-chan string)
 		case <-ticker.C:
 		case delayedUUID = <-delayedExpiries:
 		}
-		state := e.config.Catalog.GetState()
+		state, rank := e.config.Catalog.GetState(), e.getDutyRank()
 		maps.DeleteFunc(clocks, func(uuid string, _ *archiveClock) bool { return state.FindTableByUUID(uuid) == nil })
 		for _, source := range state.ListStoredTables() {
-			if e.node.Shard == 1 { // The node that has failed can be the first.
-				e.cancelExpiredReplacements(ctx, state.FindTableByUUID(source.UUID))
-			}
-			if !source.IsRollupSource() && source.Seal == nil {
+			if !source.IsRollupSource() {
 				continue
 			}
 			if clocks[source.UUID] == nil {
 				clocks[source.UUID] = &archiveClock{archiveTime: time.Now()}
 			}
-			if err := e.runDueArchive(ctx, source, clocks[source.UUID], isFirstNode, source.UUID == delayedUUID); err != nil && ctx.Err() == nil {
+			if err := e.runDueArchive(ctx, source, clocks[source.UUID], rank, source.UUID == delayedUUID); err != nil && ctx.Err() == nil {
 				e.config.Logger.Warn("the materialized views cannot store their rows yet, so the TTL keeps the newer inserts",
 					"table", ddl.GetName(source).String(), "error", err)
 			}
@@ -65,7 +62,7 @@ func (e *Engine) RunArchives(ctx context.Context, delayedExpiries <-chan string)
 	}
 }
 
-func (e *Engine) runDueArchive(ctx context.Context, source *schema.Table, clock *archiveClock, isFirstNode, isExpiryDelayed bool) error {
+func (e *Engine) runDueArchive(ctx context.Context, source *schema.Table, clock *archiveClock, rank takeover.Rank, isExpiryDelayed bool) error {
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
 	now, pendingVersion, sealVersion := time.Now(), source.GetPendingVersion(), uint64(0)
@@ -73,29 +70,27 @@ func (e *Engine) runDueArchive(ctx context.Context, source *schema.Table, clock 
 		sealVersion = source.Seal.Version
 	}
 	if pendingVersion != clock.pendingVersion || sealVersion != clock.sealVersion {
-		clock.pendingVersion, clock.sealVersion, clock.stepTime, clock.archiveTime = pendingVersion, sealVersion, now, now
+		clock.pendingVersion, clock.sealVersion, clock.archiveTime = pendingVersion, sealVersion, now
 	}
-	isAbandoned := now.Sub(clock.stepTime) > abandonedArchiveAge
+	duty, stallTime := longDuty{archiveDuty, source.UUID}, clock.pending.Observe([2]uint64{pendingVersion, sealVersion}, now)
 	switch {
-	case isAbandoned && (sealVersion != 0 && e.node.Shard == 1 || pendingVersion != 0 && isFirstNode):
-		finishContext := ctx
-		if sealVersion != 0 { // A replica that does not answer must not keep inserts out for long.
-			finishContext, cancel = context.WithTimeout(ctx, abandonedArchiveAge)
-			defer cancel()
+	case pendingVersion != 0 && sealVersion == 0 && rank.IsDue(stallTime-abandonedArchiveAge, longDutyStep): // RunCleanups takes a sealed source.
+		defer func() { clock.pending.Restart(time.Now()) }()
+		if e.isDutyTaken(ctx, duty) {
+			return nil
 		}
-		err := e.finishArchive(finishContext, source.UUID)
-		if clock.stepTime = time.Now(); sealVersion != 0 && (pendingVersion == 0 || err != nil) {
-			return e.removeSeal(ctx, source)
-		}
-		return err
+		defer e.beginDuty(duty)()
+		return e.finishArchive(ctx, source.UUID)
 	case pendingVersion != 0 || sealVersion != 0:
 	case isExpiryDelayed && now.Sub(clock.archiveTime) >= clock.expiryInterval:
+		defer e.beginDuty(duty)()
 		err := e.archiveViews(ctx, source.UUID, nil)
 		if err == nil {
 			clock.archiveTime, clock.expiryInterval = now, min(2*clock.expiryInterval+archiveCheckInterval, maximumExpiryInterval)
 		}
 		return err
-	case isFirstNode && now.Sub(clock.archiveTime) > archiveInterval:
+	case rank.IsDue(now.Sub(clock.archiveTime)-archiveInterval, abandonedArchiveAge):
+		defer e.beginDuty(duty)()
 		clock.archiveTime = now
 		if hasInserts, err := e.hasUnarchivedInserts(ctx, source, []string{""}); err != nil || !hasInserts {
 			return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/takeover"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/peer"
@@ -27,8 +28,8 @@ type deleteFailure struct {
 	time    time.Time
 }
 
-// RunDeletes finishes the deletes that no statement waits for, until ctx ends. That needs every node, so the first one suffices.
-// The others ask it what it waits for.
+// RunDeletes finishes the deletes that no statement waits for, until ctx ends. That is a duty of the cluster.
+// The nodes that do not perform it ask the first candidate what it waits for.
 func (e *Engine) RunDeletes(ctx context.Context) {
 	var running sync.Map // Has the UUID of each table with an attempt.
 	var attempts sync.WaitGroup
@@ -37,6 +38,7 @@ func (e *Engine) RunDeletes(ctx context.Context) {
 		for _, table := range e.config.Catalog.ListTables() {
 			if table.Deletes.Pending == nil {
 				e.deleteFailures.Delete(table.UUID)
+				e.deleteClocks.Delete(table.UUID)
 				e.config.Host.ReportWork(table.UUID, finishWork, nil)
 			} else if _, isRunning := running.LoadOrStore(table.UUID, nil); !isRunning {
 				attempts.Go(func() {
@@ -55,7 +57,8 @@ func (e *Engine) attemptFinish(ctx context.Context, table *schema.Table) error {
 	ctx, cancel := context.WithTimeout(ctx, deleteAttemptTimeout)
 	defer cancel()
 	first := e.config.Topology.GetReplicas(1)[0]
-	if first.Name == e.node.Name {
+	if endDuty, isDue := e.beginDeletesDuty(ctx, table); isDue {
+		defer endDuty()
 		err := e.finishDeletes(ctx, table)
 		if ctx.Err() == nil {
 			e.config.Host.ReportWork(table.UUID, finishWork, err)
@@ -67,14 +70,34 @@ func (e *Engine) attemptFinish(ctx context.Context, table *schema.Table) error {
 	cause, err := deleteFailureMethod.Call(ctx, e.config.PeerClient, first.Name, &table.UUID)
 	switch {
 	case err != nil:
-		if e.node.Shard == first.Shard { // The backups must not wait for that node.
-			err = errors.Join(err, e.backups.RecordDeletes(ctx, table.UUID))
-		}
 		return fmt.Errorf("%s: %w", describeNode(first), err)
 	case *cause != "":
 		return errors.New(*cause)
 	}
 	return nil
+}
+
+// beginDeletesDuty is beginDuty if this node is to finish the deletes of table now.
+func (e *Engine) beginDeletesDuty(ctx context.Context, table *schema.Table) (end func(), isDue bool) {
+	stored, _ := e.deleteClocks.LoadOrStore(table.UUID, &takeover.Clock[uint64]{})
+	clock, duty := stored.(*takeover.Clock[uint64]), longDuty{deletesDuty, table.UUID}
+	stallTime := clock.Observe(table.Deletes.FinishedVersion, time.Now())
+	if stallTime == 0 { // Another node can have made that progress.
+		e.config.Host.ReportWork(table.UUID, finishWork, nil)
+	}
+	if !e.getDutyRank().IsDue(stallTime, longDutyStep) {
+		return nil, false
+	}
+	if e.isDutyTaken(ctx, duty) {
+		e.config.Host.ReportWork(table.UUID, finishWork, nil)
+		clock.Restart(time.Now())
+		return nil, false
+	}
+	endDuty := e.beginDuty(duty)
+	return func() {
+		endDuty()
+		clock.Restart(time.Now())
+	}, true
 }
 
 // deleteFailureMethod answers with the deleteFailure of a table, or the empty string.

@@ -76,6 +76,10 @@ type Engine struct {
 	archiveWrites singleflight.Group
 	// deleteFailures maps the UUID of a table with unfinished deletes to a deleteFailure.
 	deleteFailures sync.Map
+	// deleteClocks maps the same UUIDs to a *takeover.Clock[uint64], by the finished version.
+	deleteClocks sync.Map
+	// runningDuties has a longDuty as a key while this node performs it.
+	runningDuties sync.Map
 	// loggedDeleteVersions maps the UUID of a table to the version of the last DELETE for which hideLoggedValues has run.
 	loggedDeleteVersions sync.Map
 	rowCheckSlots        *semaphore.Weighted
@@ -105,6 +109,7 @@ func New(config Config) *Engine {
 	findExpiredRowsMethod.Handle(config.PeerServer, e.handleFindExpiredRows)
 	findNewInsertsMethod.Handle(config.PeerServer, e.handleFindNewInserts)
 	findExpiryMethod.Handle(config.PeerServer, e.handleFindExpiry)
+	isDutyRunningMethod.Handle(config.PeerServer, e.handleIsDutyRunning)
 	copyPartitionMethod.Handle(config.PeerServer, e.handleCopyPartition)
 	checkRowsMethod.Handle(config.PeerServer, e.handleCheckRows)
 	deleteFailureMethod.Handle(config.PeerServer, e.handleDeleteFailure)

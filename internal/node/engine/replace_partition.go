@@ -68,7 +68,7 @@ func (x *execution) replacePartition(ctx context.Context, statement *sql.AlterTa
 		x.logRemovals(statement, err)
 		return err
 	}
-	x.cancelReplacement(context.WithoutCancel(ctx), end.TableUUID, end.ID)
+	_ = x.cancelReplacement(context.WithoutCancel(ctx), end.TableUUID, end.ID) // RunCleanups repeats it.
 	return err
 }
 
@@ -190,31 +190,25 @@ func (e *Engine) scanPartition(ctx context.Context, pending *schema.PendingRepla
 }
 
 // cancelReplacement drops the copy. If that fails, cancelExpiredReplacements does it later.
-func (e *Engine) cancelReplacement(ctx context.Context, tableUUID, id string) {
+func (e *Engine) cancelReplacement(ctx context.Context, tableUUID, id string) error {
 	ctx, cancel := context.WithTimeout(ctx, cancelTimeout)
 	defer cancel()
-	if err := e.executeWithArchives(ctx, &ddl.EndReplacement{TableUUID: tableUUID, ID: id, IsCanceled: true}, ""); err != nil {
+	err := e.executeWithArchives(ctx, &ddl.EndReplacement{TableUUID: tableUUID, ID: id, IsCanceled: true}, "")
+	if err != nil {
 		e.config.Logger.Warn("the copy of a failed REPLACE PARTITION is not dropped yet", "table_uuid", tableUUID, "error", err)
 	}
+	return err
 }
 
-// cancelExpiredReplacements cancels those whose node has failed, and drops what earlier cancellations have left.
-// Any number of nodes can run it at once. A wrong clock can only make a statement fail.
-func (e *Engine) cancelExpiredReplacements(ctx context.Context, table *ddl.Table) {
-	for _, pending := range table.Definition.Replacements.Pending {
-		if time.Now().Unix() > pending.EndUnixTime && table.CanCancelReplacement(pending) {
-			e.cancelReplacement(ctx, table.Definition.UUID, pending.ID)
-		}
-	}
-	if len(table.CanceledCopies) == 0 {
-		return
-	}
+func (e *Engine) dropCanceledCopies(ctx context.Context, table *ddl.Table) error {
 	ctx, cancel := context.WithTimeout(ctx, cancelTimeout)
 	defer cancel()
 	logger := e.config.Logger.With("table", ddl.GetName(table.Definition).String(), "copies", table.CanceledCopies)
-	if err := e.executeWithArchives(ctx, &ddl.DropCanceledCopies{TableUUID: table.Definition.UUID}, ""); err != nil {
+	err := e.executeWithArchives(ctx, &ddl.DropCanceledCopies{TableUUID: table.Definition.UUID}, "")
+	if err != nil {
 		logger.Error("the table can show rows of a failed REPLACE PARTITION, which are not dropped yet", "error", err)
 	} else {
 		logger.Warn("dropped the rows that a failed REPLACE PARTITION had left")
 	}
+	return err
 }

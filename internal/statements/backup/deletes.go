@@ -172,7 +172,7 @@ func (s *Service) writeDeleteRecord(ctx context.Context, store *objectstore.Stor
 		return err
 	}
 	record := deleteRecord{Delete: d, Time: time.Unix(statement.UnixTime, 0).UTC(), PartitionID: statement.PartitionID, Columns: deletes.ListColumnsAt(table, statement.Version, statement.ColumnIDs)}
-	if record.Condition, err = s.Host.FetchCondition(ctx, table.UUID, statement.ConditionID); err == nil {
+	if record.Condition, err = s.Host.FetchCondition(ctx, table, statement.ConditionID); err == nil {
 		err = storeObject(ctx, store, key, record, !isDamaged)
 	}
 	if err != nil && compareRecord() == nil {
