@@ -1,11 +1,13 @@
 # HANG-308: if shard 1 dies during a drop, the other shards refuse inserts until it returns
 
-**Found by** a model that wrote none of the code, as a tester, on real processes with a timed kill. **Open.**
+**Found by** a model that wrote none of the code, as a tester, on real processes with a timed kill.
 
-**How it shows.** A node of shard 1 runs `DROP PARTITION` on the source of a view, and the shard dies between the seal and the drop. Inserts into shard 3 still got code 242 after 60 s. When shard 2 runs it and dies, the seal is removed after 20 s.
+**How it showed.** A node of shard 1 ran `DROP PARTITION` on the source of a view, and the shard died between the seal and the drop. Inserts into shard 3 still got code 242 after 60 s.
 
-**Cause.** In `runDueArchive`, only the nodes of shard 1 remove an abandoned seal.
+**Cause.** Only the nodes of shard 1 removed an abandoned seal. Several other duties had the same mistake.
 
-**Options, not built.** Let the other shards of the catalog's voters do so, after a longer delay.
+**Fix.** [One rule](../single-node-duties.md) passes each duty on among the first five shards. Seals and replacements have a loop of their own, because every candidate can now be inside a long archive.
 
-**Test.** `TestExpectedFailureOtherShardsKeepAbandonedSeal`.
+**Cost.** If the first node is down, a seal lasts 22 s instead of 20, and 2 s more for each further candidate that is down.
+
+**Tests.** `TestSealIsRemovedWithoutFirstShard`, `TestDeleteIsRecordedWithoutFirstShard` and `TestReplacePartition/interruption`.

@@ -20,11 +20,8 @@ import (
 const cleanupStep = 2 * time.Second
 
 var (
-	sealRemovalWork = replica.Work{
-		Effect: "inserts are refused, because the seal of an interrupted statement cannot be removed",
-		Action: "Start the nodes that are down, and run `lodestone restore` if the catalog lacks its registry.",
-	}
-	copyRemovalWork = replica.Work{Effect: "the copy of a failed REPLACE PARTITION cannot be dropped", Action: sealRemovalWork.Action}
+	sealRemovalWork = replica.Work{Effect: "inserts are refused, because the seal of an interrupted statement cannot be removed", Action: replica.RetryAction}
+	copyRemovalWork = replica.Work{Effect: "the copy of a failed REPLACE PARTITION cannot be dropped", Action: replica.RetryAction}
 )
 
 // cleanupClocks has the stall times of one table.

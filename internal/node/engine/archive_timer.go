@@ -8,6 +8,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/takeover"
+	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
@@ -22,6 +23,8 @@ const (
 	archiveRetryDelay    = 500 * time.Millisecond
 	archiveTimeout       = time.Hour
 )
+
+var archiveWork = replica.Work{Effect: "its materialized views cannot store their rows, so drops fail and the TTL keeps newer inserts", Action: replica.RetryAction}
 
 // archiveClock has the times at which this node saw the archives of one source advance.
 type archiveClock struct {
@@ -48,6 +51,9 @@ func (e *Engine) RunArchives(ctx context.Context, delayedExpiries <-chan string)
 		state, rank := e.config.Catalog.GetState(), e.getDutyRank()
 		maps.DeleteFunc(clocks, func(uuid string, _ *archiveClock) bool { return state.FindTableByUUID(uuid) == nil })
 		for _, source := range state.ListStoredTables() {
+			if source.GetPendingVersion() == 0 {
+				e.config.Host.ReportWork(source.UUID, archiveWork, nil)
+			}
 			if !source.IsRollupSource() {
 				continue
 			}
@@ -80,7 +86,9 @@ func (e *Engine) runDueArchive(ctx context.Context, source *schema.Table, clock 
 			return nil
 		}
 		defer e.beginDuty(duty)()
-		return e.finishArchive(ctx, source.UUID)
+		err := e.finishArchive(ctx, source.UUID)
+		e.config.Host.ReportWork(source.UUID, archiveWork, err)
+		return err
 	case pendingVersion != 0 || sealVersion != 0:
 	case isExpiryDelayed && now.Sub(clock.archiveTime) >= clock.expiryInterval:
 		defer e.beginDuty(duty)()
