@@ -38,5 +38,5 @@ For those two duties, a candidate first asks the others whether one is inside an
 | Record a new shard in the catalog | Its first replica | It needs all three nodes of that shard. |
 | Begin an expiry, record a forced restore, balance streams, consume from Kafka | Each leader | They pass on with the leadership. A leader that reaches its followers and etcd, but no voter or no broker, keeps them. The status reports all but the balancing. |
 | Drop the staging tables of an interrupted `RESTORE` | The node of the statement, at its next start | No other node can tell a dead statement from one that runs for hours behind a broken link. The tables only take space. |
-| Compare the keys of the coordinators for a metric | Shard 1 | `lodestone status` compares them on any node. |
+| Compare the keys of the coordinators for a metric | Shard 1 | It is a sample for monitoring, and `lodestone status` checks the coordinators from any node. |
 | Bind a released stream | Every node of its shard | It needs that shard. |
