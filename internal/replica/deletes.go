@@ -40,12 +40,14 @@ const DeleteAction = `See "A delete or an expiry cannot advance" in docs/runbook
 
 // deleteWorker is the state of runDeletes.
 type deleteWorker struct {
-	wakeup    chan struct{}
-	isPassDue atomic.Bool
-	// requests delivers channels, each of which receives the result of a pass that starts afterwards.
-	requests     chan chan error
+	wakeup       chan struct{}
+	isPassDue    atomic.Bool
 	lastFailure  atomic.Pointer[failure]
 	outsideFiles outsideFiles
+	// The mutex of the group guards the signal for the end of a pass, and the start time and the result of the last one.
+	passEnded     chan struct{}
+	passStartTime time.Time
+	passError     error
 }
 
 // requestPass leaves a pass that has failed to its retry, which follows a delay.
@@ -62,7 +64,6 @@ func (g *group) runDeletes(ctx context.Context) {
 	defer ticker.Stop()
 	var retry <-chan time.Time // Set after a failure.
 	for {
-		var result chan error
 		select {
 		case <-ctx.Done():
 			return
@@ -72,22 +73,23 @@ func (g *group) runDeletes(ctx context.Context) {
 			if table, _ := g.getTable(); table != nil && (table.Deletes.Pending != nil || len(table.SkippedColumnIDs) > 0) {
 				w.isPassDue.Store(true)
 			}
-		case result = <-w.requests:
 		}
 		var err error
-		if version := g.getLastDeleteVersion(); w.isPassDue.Swap(false) || version != passedVersion || result != nil || retry != nil {
+		if version := g.getLastDeleteVersion(); w.isPassDue.Swap(false) || version != passedVersion || retry != nil {
+			startTime := time.Now()
 			if err = cmp.Or(g.setAsideAbandonedFiles(), g.applyDeletes(ctx, version), g.saveFailedRows()); err == nil {
 				passedVersion = version
 			}
 			w.lastFailure.Store(new(failure{}.record(err)))
 			g.workFailures.record(passWork, err)
+			g.readState(func() {
+				w.passStartTime, w.passError = startTime, err
+				closeSignal(&w.passEnded)
+			})
 		}
 		eraseError := g.eraseConditions(ctx)
 		g.files.LogFailure("erase the conditions of finished deletes", eraseError)
 		g.workFailures.record(conditionErasureWork, eraseError)
-		if result != nil {
-			result <- err
-		}
 		if retry = nil; err != nil {
 			retry = time.After(deleteRetryDelay)
 		}
@@ -171,13 +173,14 @@ func (g *group) listOutdatedFiles(version uint64) (outdated []outdatedFile, resu
 }
 
 // applyDeletes returns once no served file lacks a delete up to version. Unaffected files come first, because each outdated
-// file slows scans. A failure of one file does not keep the others waiting.
+// file slows scans, and among the others those that lack the oldest delete. A failure of one file does not keep the others waiting.
 func (g *group) applyDeletes(ctx context.Context, version uint64) error {
 	for version != 0 {
 		outdated, listError := g.listOutdatedFiles(version)
 		if outdated == nil {
 			return listError
 		}
+		slices.SortStableFunc(outdated, func(a, b outdatedFile) int { return cmp.Compare(a.appliedVersion, b.appliedVersion) })
 		var affected []inventory.File
 		for chunk := range slices.Chunk(outdated, maxLinkedFiles) {
 			remaining, err := g.linkUnaffectedFiles(ctx, chunk)
@@ -276,7 +279,7 @@ func (g *group) checkFetchedFile(ctx context.Context, file inventory.File, handl
 }
 
 // WaitForDeletes returns once this replica has every saved insert, and no file in its parts directory has a row of the deletes up
-// to version. It then has also erased the conditions that its catalog gives up.
+// to version. It does not wait for later deletes.
 func (h *Host) WaitForDeletes(ctx context.Context, tableUUID string, version uint64) error {
 	g, err := h.getGroup(tableUUID)
 	if err == nil {
@@ -286,23 +289,31 @@ func (h *Host) WaitForDeletes(ctx context.Context, tableUUID string, version uin
 		return err
 	}
 	return g.tasks.run(ctx, func(ctx context.Context) error {
-		var isSameGeneration bool // A later delete of another generation says nothing about this one.
-		g.readState(func() {
-			isSameGeneration = g.machine.GetTable() != nil && g.machine.GetTable().GetGenerationID() == g.machine.Manifest().GenerationID
-		})
-		if !isSameGeneration || g.getLastDeleteVersion() < version {
-			return errcode.New(errcode.AllReplicasAreStale, "replica %s has not logged the delete at version %d", h.node.Name, version)
+		if err := g.checkDeleteLogged(version); err != nil {
+			return err
 		}
 		for start := time.Now(); g.hasTransferFromBefore(start, version); {
 			if !wait.Sleep(ctx, removalPollInterval) {
 				return ctx.Err()
 			}
 		}
-		if err := g.waitForDeletePass(ctx); err != nil {
+		if err := g.waitForAppliedDeletes(ctx, version); err != nil {
 			return err
 		}
 		return g.waitForReplacedFiles(ctx, "")
 	})
+}
+
+// checkDeleteLogged fails unless the log of this replica has the delete at version.
+func (g *group) checkDeleteLogged(version uint64) error {
+	var isSameGeneration bool // A later delete of another generation says nothing about this one.
+	g.readState(func() {
+		isSameGeneration = g.machine.GetTable() != nil && g.machine.GetTable().GetGenerationID() == g.machine.Manifest().GenerationID
+	})
+	if !isSameGeneration || g.getLastDeleteVersion() < version {
+		return errcode.New(errcode.AllReplicasAreStale, "replica %s has not logged the delete at version %d", g.host.node.Name, version)
+	}
+	return nil
 }
 
 // hasTransferFromBefore reports whether a fetch from before start, or a merge from before the delete at version, can still publish its rows.
@@ -318,19 +329,50 @@ func (g *group) hasTransferFromBefore(start time.Time, version uint64) (isRunnin
 	return isRunning
 }
 
-func (g *group) waitForDeletePass(ctx context.Context) error {
-	result := make(chan error, 1)
-	select {
-	case g.deletes.requests <- result:
-	case <-ctx.Done():
-		return ctx.Err()
+// waitForAppliedDeletes returns once no served file lacks a delete up to version. The files are the only record of the progress, so
+// a pass that is running or has failed for a later delete does not matter.
+func (g *group) waitForAppliedDeletes(ctx context.Context, version uint64) error {
+	for w, startTime := &g.deletes, time.Now(); ; {
+		var passEnded <-chan struct{}
+		var passError error
+		g.readState(func() {
+			if passEnded = getSignal(&w.passEnded); w.passStartTime.After(startTime) {
+				passError = w.passError
+			}
+		})
+		outdated, listError := g.listOutdatedFiles(version)
+		if err := g.checkDeleteLogged(version); err != nil {
+			return err
+		}
+		if outdated == nil {
+			return cmp.Or(g.setAsideAbandonedFiles(), listError, g.saveFailedRows())
+		}
+		if passError != nil {
+			return passError
+		}
+		w.isPassDue.Store(true)
+		wait.Wake(w.wakeup)
+		select {
+		case <-passEnded:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
+}
+
+// FindAppliedDeleteVersion returns the version up to which no served file of this replica lacks a delete. It proves nothing about
+// the other files, which WaitForDeletes does.
+func (h *Host) FindAppliedDeleteVersion(tableUUID string) (uint64, error) {
+	g, err := h.getGroup(tableUUID)
+	if err != nil {
+		return 0, err
 	}
+	version := g.getLastDeleteVersion()
+	outdated, err := g.listOutdatedFiles(version)
+	for _, file := range outdated {
+		version = min(version, file.appliedVersion)
+	}
+	return version, err
 }
 
 // EraseConditions erases the conditions of the finished deletes, once this replica has a catalog of at least tableVersion.

@@ -128,7 +128,7 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 	}, disk, h.readClock())
 	g.conditions.files.FS, g.conditions.files.Directory = h.config.FS, g.files.GetPath(conditionsDirectory)
 	g.files.LogFailure("read "+failedRowsFile, g.loadFailedRows())
-	g.deletes.wakeup, g.deletes.requests = make(chan struct{}, 1), make(chan chan error)
+	g.deletes.wakeup = make(chan struct{}, 1)
 	recoveryConfig := createRecoveryConfig(g)
 	g.salvager, g.backups = recovery.NewSalvager(recoveryConfig), recovery.NewBackups(recoveryConfig)
 	g.deliverer = recovery.NewDeliverer(recoveryConfig)

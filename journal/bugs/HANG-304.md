@@ -1,11 +1,25 @@
-# HANG-304: no delete finishes while further ones arrive
+# HANG-304: no delete finished while further ones arrived
 
-**Found by** a model that wrote none of the code, as a tester, on real processes with 1,000 partitions and slow syncs. **Open.**
+**Found by** a model that wrote none of the code, as a tester, on real processes with 1,000 partitions and slow syncs.
 
-**How it shows.** One `DELETE` finishes in 12 s, and one arrives every 5 s. After 100 s the first still had `is_done = 0`, with `parts_to_do = 0`. All finished 7 s after the series ended. The rows are hidden throughout, but the conditions stay on disk.
+**How it showed.** One `DELETE` finished in 12 s, and one arrived every 5 s. After 100 s the first still had `is_done = 0`, with `parts_to_do = 0`. All finished 7 s after the series ended. The rows were hidden throughout, but the conditions stayed on disk.
 
-**Cause.** Each attempt of `finishDeletes` asks for the newest delete, waits twice for a whole pass on every replica, and is discarded after 30 s.
+**Cause.** Each attempt of `finishDeletes` asked for the newest delete, waited twice for a whole new pass on every replica, and was discarded after 30 s.
 
-**Options, not built.** Keep the version and the completed rounds across attempts, and let a pass finish the deletes that it has applied.
+**Fix.** The names of the files already record the progress, so an attempt now reads it from them.
 
-**Test.** `TestExpectedFailureDeleteWaitsForLaterDelete` delays the later delete with stopped merges instead of a series.
+- It asks each replica up to which version its files are, and finishes the deletes up to the lowest answer, or else the oldest delete.
+- A replica answers as soon as no file lacks that version, whatever its running pass does for later deletes. A pass begins with the files that lack the oldest delete.
+- The timeout of an attempt doubles each time it expires. The waits for running queries and fetches begin again with each attempt, so a steady load of queries of over 30 s would have had the same effect.
+
+| Rejected | Because |
+| --- | --- |
+| Keep the version and the completed rounds in the first node's memory | A restart loses them, and the kept version can be a delete that stopped merges block. |
+| Always the oldest delete alone | Two rounds and one entry of the catalog for each of up to 1,000 deletes. |
+| The newest, and the oldest after a timeout | One delete every 30 s under a steady series. |
+
+**Measured** with the tester's script, one run on a loaded machine: one delete alone took 11 s, and the first of the series was done at the check after 16 s.
+
+**Left.** A file that matches a later delete in a partition with stopped merges also keeps an earlier one waiting, unless the replica had examined the file in between.
+
+**Test.** `TestDeleteFinishesBeforeLaterDelete` delays the later delete with stopped merges instead of a series.

@@ -1,11 +1,15 @@
-# HANG-307: with 100 views a DELETE never succeeds, and its attempts stop inserts
+# HANG-307: with 100 views a DELETE never succeeded, and its attempts stopped inserts
 
-**Found by** a model that wrote none of the code, as a tester, on real processes with syncs of 20 ms. **Open.**
+**Found by** a model that wrote none of the code, as a tester, on real processes with syncs of 20 ms.
 
-**How it shows.** Beside 4 inserts a second, each attempt got code 242 after 25 s, and every other one refused all inserts for 12 s. With a timeout of 130 s it succeeded after 47 s, and inserts stopped for 17 s. With 5 views it took 4 s.
+**How it showed.** Beside 4 inserts a second, each attempt got code 242 after 25 s, and every other one refused all inserts for 12 s. With a timeout of 130 s it succeeded after 47 s, and inserts stopped for 17 s. With 5 views it took 4 s.
 
-**Cause.** `writeArchive` and `finishArchive` write and sync the views one at a time, and each repeat of the statement needs two new archives.
+**Cause.** `writeArchive` and `finishArchive` wrote and synced the views one at a time. The timeout of a statement also cancelled the write that the background attempt had joined, and the next attempt computed every view again.
 
-**Options, not built.** Write and sync the views concurrently, and let a repeat use the archive that has just finished.
+**Fix.** A node writes and syncs 32 views at once, and repeats alone one that has lacked memory. An attempt skips the views whose token the target has. If the caller that runs a shared write gives up, another one continues at once.
 
-**Test.** `TestExpectedFailureArchiveWritesOneViewAtATime` shows the order of the writes, and no duration.
+**Measured** with the tester's script, one run on a loaded machine: the first attempt succeeded after 4.6 s with 100 views, and after 2.9 s with 5. It refused 8 and 7 inserts with the retryable code 242, which is about 2 s of them.
+
+**Not built.** A `DELETE` could spare the inserts after its archive, as an expiry does, and then need no seal and refuse no insert. Salvage, the records in backups and the deduplication window all take the version of a `DELETE` for its boundary, so each would need a second one.
+
+**Tests.** `TestInterruptedArchiveCountsOnce` shows that no view waits for an earlier one. It asserts no duration.

@@ -88,9 +88,7 @@ func TestViewCountsEachInsertOnce(t *testing.T) {
 	t.Run("a replica is down", func(t *testing.T) {
 		stopped := cluster.Nodes[5]
 		stopped.Kill()
-		_, err := node.Execute(t, client.Request{Query: "TRUNCATE TABLE events"})
-		require.Contains(t, fmt.Sprint(err), "was not executed", "needs every replica", stopped.Name)
-		runAll(t, node, buildInsert(100002), "ALTER TABLE events DROP PARTITION '2027-02-28'")
+		runAll(t, node, buildInsert(100002), "ALTER TABLE events DROP PARTITION '2027-02-28'", "DELETE FROM events WHERE campaign = 1")
 		expectTotals(2)
 		expectResult(t, node, "SELECT count() FROM events WHERE day = '2027-02-28'", "0")
 		require.NoError(t, stopped.Start(t.Context()))
@@ -113,19 +111,21 @@ func TestViewCountsEachInsertOnce(t *testing.T) {
 	expectTotals(6)
 }
 
-// TestInterruptedArchiveCountsOnce lets an archive store the rows of its first view, and fail for the second.
+// TestInterruptedArchiveCountsOnce lets an archive fail for its first view, whose key fails for the total of two inserts. It stores the
+// rows of the second, because no view waits for another (HANG-307).
 func TestInterruptedArchiveCountsOnce(t *testing.T) {
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
-	runAll(t, node, createEvents, createDays, createView,
-		"CREATE TABLE blocked (user UInt64) ENGINE = MergeTree PARTITION BY intDiv(1, user) ORDER BY user",
-		"CREATE MATERIALIZED VIEW blocked_view TO blocked AS SELECT user FROM events", buildInsert(0))
+	runAll(t, node, createEvents, createDays,
+		"CREATE TABLE blocked (total UInt64) ENGINE = MergeTree PARTITION BY intDiv(1, total - 40) ORDER BY total",
+		"CREATE MATERIALIZED VIEW blocked_view TO blocked AS SELECT count() AS total FROM events", createView, buildInsert(0), buildInsert(2))
 	_, err := node.Execute(t, client.Request{Query: "TRUNCATE TABLE events"})
 	require.Contains(t, fmt.Sprint(err), "was not executed", "default.blocked", "ivision by zero")
+	runAll(t, node, "SYSTEM SYNC REPLICA days")
 	expectResult(t, node, "SELECT count() > 0 FROM system.parts WHERE table = 'days'", "1")
 	runAll(t, node, buildInsert(1), "INSERT INTO days (campaign, day) VALUES (0, '2027-03-01')", "OPTIMIZE TABLE days FINAL")
-	expectResult(t, node, readTotals, formatTotals(2))
+	expectResult(t, node, readTotals, formatTotals(3))
 	runAll(t, node, "DROP TABLE blocked_view, blocked", "TRUNCATE TABLE events")
-	expectResult(t, node, readTotals, formatTotals(2))
+	expectResult(t, node, readTotals, formatTotals(3))
 }
 
 func TestRetryAfterDropIsRefused(t *testing.T) {

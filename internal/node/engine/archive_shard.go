@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/peer"
@@ -81,45 +83,76 @@ func (e *Engine) prepareArchive(ctx context.Context, request *maintenanceRequest
 	return e.config.Host.Sync(ctx, request.TableUUID)
 }
 
+// joinArchiveWrite shares one writeArchive among its callers. If the caller that runs it gives up, another one continues at once.
+func (e *Engine) joinArchiveWrite(ctx context.Context, request *maintenanceRequest) error {
+	for {
+		select {
+		case result := <-e.archiveWrites.DoChan(fmt.Sprint(request.TableUUID, "/", request.TableVersion), func() (any, error) {
+			err := e.writeArchive(ctx, request)
+			return err != nil && ctx.Err() != nil, err
+		}):
+			if isInterrupted := result.Val.(bool); !isInterrupted || ctx.Err() != nil {
+				return result.Err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
 // writeArchive stores the rows of the pending archive for this node's shard.
 func (e *Engine) writeArchive(ctx context.Context, request *maintenanceRequest) error {
 	state, source, err := e.waitForArchiveState(ctx, request)
 	if err != nil {
 		return err
 	}
-	for _, rollup := range source.Rollups {
-		if rollup.PendingVersion != request.TableVersion {
-			continue
-		}
-		target := state.FindTableByUUID(rollup.TargetUUID).Definition
-		err := e.writeArchiveSlice(ctx, target, plan.ArchiveRead{Rollup: rollup}, 0)
-		if errors.Is(err, ingest.ErrTooManyPartitions) {
-			err = nil
-			for index := 0; index < schema.MaximumArchiveSlices-1 && err == nil; index++ {
-				err = e.writeArchiveSlice(ctx, target, plan.ArchiveRead{Rollup: rollup, SliceIndex: index, SliceCount: schema.MaximumArchiveSlices - 1}, index+1)
-			}
-		}
-		if err != nil {
-			// The query of the archive names the columns that target had when this attempt began.
-			if current, _ := e.findDefinition(target.UUID); current != nil && current.FenceVersion > target.Version && !errcode.IsRetryable(err) {
-				err = errcode.New(errcode.TableIsReadOnly, "its columns have changed meanwhile: %v", err)
-			}
-			return fmt.Errorf("store the rows of a view in %s: %w", ddl.GetName(target), err)
+	rollups := slices.DeleteFunc(slices.Clone(source.Rollups), func(r schema.Rollup) bool { return r.PendingVersion != request.TableVersion })
+	write := func(index int) error {
+		return errcode.CatchPanic("an archive", func() error {
+			return e.writeViewArchive(ctx, state.FindTableByUUID(rollups[index].TargetUUID).Definition, rollups[index])
+		})
+	}
+	errs := wait.RunAll(maximumConcurrentViews, len(rollups), write)
+	for index, err := range errs {
+		if len(rollups) > 1 && errcode.Is(err, errcode.MemoryLimitExceeded) { // It can fit without the other views.
+			errs[index] = write(index)
 		}
 	}
-	return nil
+	return cmp.Or(errs...)
+}
+
+func (e *Engine) writeViewArchive(ctx context.Context, target *schema.Table, rollup schema.Rollup) error {
+	err := e.writeArchiveSlice(ctx, target, plan.ArchiveRead{Rollup: rollup}, 0)
+	if errors.Is(err, ingest.ErrTooManyPartitions) {
+		err = nil
+		for index := 0; index < schema.MaximumArchiveSlices-1 && err == nil; index++ {
+			err = e.writeArchiveSlice(ctx, target, plan.ArchiveRead{Rollup: rollup, SliceIndex: index, SliceCount: schema.MaximumArchiveSlices - 1}, index+1)
+		}
+	}
+	if err == nil {
+		return nil
+	}
+	// The query of the archive names the columns that target had when this attempt began.
+	if current, _ := e.findDefinition(target.UUID); current != nil && current.FenceVersion > target.Version && !errcode.IsRetryable(err) {
+		err = errcode.New(errcode.TableIsReadOnly, "its columns have changed meanwhile: %v", err)
+	}
+	return fmt.Errorf("store the rows of a view in %s: %w", ddl.GetName(target), err)
 }
 
 func (e *Engine) writeArchiveSlice(ctx context.Context, target *schema.Table, read plan.ArchiveRead, tokenNumber int) error {
 	token := read.Rollup.GetArchiveToken(e.node.Shard, tokenNumber)
-	err := e.insertArchive(ctx, target, read, token)
-	if err == nil || errors.Is(err, ingest.ErrTooManyPartitions) {
-		return err
-	}
-	// An earlier attempt can have saved the same rows with other bytes, such as sums of floats in another order.
 	blockID := identity.MakeTokenID(token)
-	allInserts := maintenanceRequest{TableUUID: target.UUID, PartitionIDs: []string{""}}
-	if isSaved, _ := e.findInsert(ctx, allInserts, func(insert part.Insert) bool { return insert.BlockID == blockID }); isSaved {
+	isSavedSince := func(firstVersion uint64) bool {
+		inserts := maintenanceRequest{TableUUID: target.UUID, FirstVersion: firstVersion, PartitionIDs: []string{""}}
+		isSaved, _ := e.findInsert(ctx, inserts, func(insert part.Insert) bool { return insert.BlockID == blockID })
+		return isSaved
+	}
+	if isSavedSince(target.Version) { // An interrupted attempt keeps the views that it has stored.
+		return nil
+	}
+	err := e.insertArchive(ctx, target, read, token)
+	// An earlier attempt can have saved the same rows with other bytes, such as sums of floats in another order.
+	if err != nil && !errors.Is(err, ingest.ErrTooManyPartitions) && isSavedSince(0) {
 		return nil
 	}
 	return err

@@ -16,8 +16,10 @@ import (
 
 const (
 	deleteCheckInterval = time.Second
-	// deleteAttemptTimeout ends a wait, so that its error names the slow nodes. Their work continues.
+	// deleteAttemptTimeout ends a wait, so that its error names the slow nodes. Their work continues. It doubles with each attempt
+	// that it ends, up to maximumDeleteTimeout, because the waits for running queries and fetches begin again.
 	deleteAttemptTimeout = 30 * time.Second
+	maximumDeleteTimeout = 24 * time.Hour
 )
 
 var finishWork = replica.Work{Effect: "a delete or an expiry cannot finish", Action: replica.DeleteAction}
@@ -26,6 +28,8 @@ var finishWork = replica.Work{Effect: "a delete or an expiry cannot finish", Act
 type deleteFailure struct {
 	message string
 	time    time.Time
+	// nextTimeout is that of the next attempt.
+	nextTimeout time.Duration
 }
 
 // RunDeletes finishes the deletes that no statement waits for, until ctx ends. That is a duty of the cluster.
@@ -43,23 +47,39 @@ func (e *Engine) RunDeletes(ctx context.Context) {
 			} else if _, isRunning := running.LoadOrStore(table.UUID, nil); !isRunning {
 				attempts.Go(func() {
 					defer running.Delete(table.UUID)
-					if err := e.attemptFinish(ctx, table); err != nil {
-						e.deleteFailures.Store(table.UUID, deleteFailure{err.Error(), time.Now()})
-						wait.Sleep(ctx, 2*deleteCheckInterval)
-					}
+					e.runFinishAttempt(ctx, table)
 				})
 			}
 		}
 	}
 }
 
-func (e *Engine) attemptFinish(ctx context.Context, table *schema.Table) error {
-	ctx, cancel := context.WithTimeout(ctx, deleteAttemptTimeout)
+// runFinishAttempt records the result of attemptFinish in deleteFailures.
+func (e *Engine) runFinishAttempt(ctx context.Context, table *schema.Table) {
+	timeout := deleteAttemptTimeout
+	if previous, hasFailed := e.deleteFailures.Load(table.UUID); hasFailed {
+		timeout = previous.(deleteFailure).nextTimeout
+	}
+	attemptContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	err := e.attemptFinish(attemptContext, table)
+	if err == nil {
+		e.deleteFailures.Delete(table.UUID)
+		return
+	}
+	if attemptContext.Err() != nil {
+		err = fmt.Errorf("after %s, a node has not answered, or has not ended a rewrite, a fetch or a query of replaced parts: %w", timeout, err)
+		timeout = min(2*timeout, maximumDeleteTimeout)
+	}
+	e.deleteFailures.Store(table.UUID, deleteFailure{message: err.Error(), time: time.Now(), nextTimeout: timeout})
+	wait.Sleep(ctx, 2*deleteCheckInterval)
+}
+
+func (e *Engine) attemptFinish(ctx context.Context, table *schema.Table) error {
 	first := e.config.Topology.GetReplicas(1)[0]
 	if endDuty, isDue := e.beginDeletesDuty(ctx, table); isDue {
 		defer endDuty()
-		err := e.finishDeletes(ctx, table)
+		err := e.finishDeletes(ctx, table, e.selectFinishVersion(ctx, table))
 		if ctx.Err() == nil {
 			e.config.Host.ReportWork(table.UUID, finishWork, err)
 		} else { // The timeout only ends the wait for a long rewrite.
@@ -67,7 +87,9 @@ func (e *Engine) attemptFinish(ctx context.Context, table *schema.Table) error {
 		}
 		return err
 	}
-	cause, err := deleteFailureMethod.Call(ctx, e.config.PeerClient, first.Name, &table.UUID)
+	callContext, cancel := context.WithTimeout(ctx, deleteAttemptTimeout)
+	defer cancel()
+	cause, err := deleteFailureMethod.Call(callContext, e.config.PeerClient, first.Name, &table.UUID)
 	switch {
 	case err != nil:
 		return fmt.Errorf("%s: %w", describeNode(first), err)

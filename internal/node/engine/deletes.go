@@ -138,7 +138,7 @@ func (x *execution) waitForDeletes(ctx context.Context, tableUUID string, level 
 	case level == 1:
 		err = x.maintain(ctx, table, false, maintenanceRequest{Action: applyDeletesAction, TableVersion: table.Deletes.GetLastVersion()})
 	default:
-		err = x.finishDeletes(ctx, table)
+		err = x.finishDeletes(ctx, table, table.Deletes.GetLastVersion())
 	}
 	if err != nil {
 		return errcode.NewPermanent(errcode.Unfinished, "the rows are hidden, but have not left the disks yet; system.mutations shows the progress: %w", err)
@@ -146,13 +146,13 @@ func (x *execution) waitForDeletes(ctx context.Context, tableUUID string, level 
 	return nil
 }
 
-// finishDeletes returns once no replica has a row of the deletes of table, the catalog records that, and their conditions are erased.
+// finishDeletes returns once no replica has a row of the deletes of table up to version, the catalog records that, and their conditions are erased.
 // Any node can run or repeat it.
-func (e *Engine) finishDeletes(ctx context.Context, table *schema.Table) error {
+func (e *Engine) finishDeletes(ctx context.Context, table *schema.Table, version uint64) error {
 	if err := e.checkShardCount(table); err != nil {
 		return err
 	}
-	request := maintenanceRequest{Action: applyDeletesAction, TableUUID: table.UUID, TableVersion: table.Deletes.GetLastVersion()}
+	request := maintenanceRequest{Action: applyDeletesAction, TableUUID: table.UUID, TableVersion: version}
 	recordError := e.backups.RecordDeletes(ctx, table.UUID)
 	// After its first answer, a replica can have fetched a file from one that had not finished, or got an insert that was running.
 	for round := 0; round < 2 && table.Deletes.Pending != nil; round++ {

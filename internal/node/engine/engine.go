@@ -113,6 +113,7 @@ func New(config Config) *Engine {
 	copyPartitionMethod.Handle(config.PeerServer, e.handleCopyPartition)
 	checkRowsMethod.Handle(config.PeerServer, e.handleCheckRows)
 	deleteFailureMethod.Handle(config.PeerServer, e.handleDeleteFailure)
+	appliedDeleteVersionMethod.Handle(config.PeerServer, e.handleAppliedDeleteVersion)
 	inspectBackupMethod.Handle(config.PeerServer, e.handleInspectBackup)
 	return e
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -140,7 +139,7 @@ func (e *Engine) handleMaintenance(ctx context.Context, request *maintenanceRequ
 	case prepareArchiveAction:
 		err = e.prepareArchive(ctx, request)
 	case writeArchiveAction:
-		_, err, _ = e.archiveWrites.Do(fmt.Sprint(request.TableUUID, "/", request.TableVersion), func() (any, error) { return nil, e.writeArchive(ctx, request) })
+		err = e.joinArchiveWrite(ctx, request)
 	case applyDeletesAction:
 		err = e.applyDeletes(ctx, request)
 	case eraseConditionsAction:

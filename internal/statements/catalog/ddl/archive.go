@@ -62,7 +62,7 @@ func (p *planner) planArchiveStep(step *ArchiveStep) error {
 		return errcode.New(errcode.UnknownTable, "the source of the views has been dropped")
 	}
 	source := table.Definition
-	for _, uuid := range listRollupTables(source) {
+	for _, uuid := range ListRollupTables(source) {
 		p.awaitTable(p.state.FindTableByUUID(uuid))
 	}
 	isDue := map[ArchiveAction]bool{
@@ -80,8 +80,8 @@ func (p *planner) planArchiveStep(step *ArchiveStep) error {
 	return nil
 }
 
-// listRollupTables returns the UUIDs of source and of its targets.
-func listRollupTables(source *schema.Table) []string {
+// ListRollupTables returns the UUIDs of source and of its targets.
+func ListRollupTables(source *schema.Table) []string {
 	uuids := []string{source.UUID}
 	for _, rollup := range source.Rollups {
 		if !slices.Contains(uuids, rollup.TargetUUID) {
@@ -94,7 +94,7 @@ func listRollupTables(source *schema.Table) []string {
 func (s *State) applyArchiveStep(step *ArchiveStep) {
 	source := s.tablesByUUID[step.SourceUUID]
 	sourceVersion := source.getLastUsedVersion() + 1
-	for _, uuid := range listRollupTables(source.Definition) {
+	for _, uuid := range ListRollupTables(source.Definition) {
 		s.updateTable(uuid, func(table *Table) {
 			definition := table.Definition
 			definition.Version, definition.Rollups = table.getLastUsedVersion()+1, slices.Clone(definition.Rollups)
