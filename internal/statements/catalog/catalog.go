@@ -116,7 +116,9 @@ type Catalog struct {
 	reportDuration    atomic.Int64 // See getReportDuration.
 	conflictCount     atomic.Int64 // See backOff.
 	voteWriteDuration atomic.Int64 // Of the last write of the vote file.
+	statementDuration atomic.Int64 // See recordStatementDuration.
 	queue             proposerQueue
+	commitSlot        commitSlot
 
 	// acceptorMutex serializes changes of acceptor with their writes. It is locked before installMutex.
 	acceptorMutex sync.Mutex
@@ -135,7 +137,6 @@ type Catalog struct {
 	confirmations *sharedTask[confirmation]
 	restores      *sharedTask[*shard.RestoreReport] // Only a node that can vote runs them.
 	sweepRequests chan struct{}
-	commitSlot    chan struct{} // Held while committing an entry, so that a node does not conflict with itself.
 
 	ctx        context.Context // Ends with Close.
 	cancel     context.CancelFunc
@@ -163,7 +164,7 @@ func load(config Config, environment environment) (_ *Catalog, err error) {
 	c := &Catalog{
 		config: config, environment: environment, startTime: time.Now(), files: files{fs: config.FS, directory: config.Directory},
 		hasCaughtUp: make(chan struct{}), startedGroups: map[string]startedGroup{}, divergedNodes: map[string]int{},
-		sweepRequests: make(chan struct{}, 1), commitSlot: make(chan struct{}, 1), queue: proposerQueue{numbers: map[string]int64{}},
+		sweepRequests: make(chan struct{}, 1), queue: proposerQueue{numbers: map[string]int64{}},
 	}
 	c.node, _ = config.Topology.FindNode(config.NodeName)
 	c.voterIndex.Store(int64(c.node.Shard*topology.ReplicaCount + c.node.Replica))

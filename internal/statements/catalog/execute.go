@@ -31,8 +31,10 @@ const (
 func (c *Catalog) Execute(ctx context.Context, statement sql.Statement, sessionDatabase string) error {
 	var entry ddl.Entry
 	var planError error
+	var planTime time.Time
 	checkClient := func() error { return cmp.Or(ctx.Err(), clientconn.Check(ctx)) }
 	isProposed, err := c.commit(ctx, checkClient, func(state *ddl.State, confirmed confirmation) (*ddl.Change, error) {
+		planTime = time.Now()
 		entry, planError = c.planStatement(state, statement, sessionDatabase)
 		if entry.Change != nil && confirmed.Divergence != "" {
 			return nil, errors.New(confirmed.Divergence)
@@ -59,6 +61,7 @@ func (c *Catalog) Execute(ctx context.Context, statement sql.Statement, sessionD
 		outcome := fmt.Sprintf("the statement is in the catalog, but is pending in %s, where it will finish later", formatShards(shards))
 		return newUnfinishedError(outcome, entry.Change, err)
 	}
+	c.recordStatementDuration(time.Since(planTime))
 	return nil
 }
 
@@ -170,29 +173,38 @@ var errBarrierNeeded = errors.New("an earlier statement can be undecided")
 func (c *Catalog) commit(ctx context.Context, checkClient func() error, plan planFunction) (isProposed bool, err error) {
 	t := &transaction{Catalog: c, checkClient: checkClient, plan: plan}
 	t.takeTicket(ctx)
-	select {
-	case c.commitSlot <- struct{}{}:
-		defer func() {
-			c.queue.publishNumber(0, 0)
-			<-c.commitSlot
-		}()
-	case <-ctx.Done():
+	return t.run(ctx)
+}
+
+// run is commit for a transaction that has its ticket.
+func (t *transaction) run(ctx context.Context) (isProposed bool, err error) {
+	for {
+		if err := t.commitSlot.acquire(ctx, t); err != nil {
+			return false, fmt.Errorf("wait for other DDL: %w", err)
+		}
+		isPreempted, err := t.runInSlot(ctx)
+		if t.commitSlot.release(t); !isPreempted {
+			return t.proposed != nil, err
+		}
 	}
-	if err := ctx.Err(); err != nil {
-		return false, fmt.Errorf("wait for other DDL: %w", err)
-	}
-	t.yieldNearDeadline()
+}
+
+// runInSlot repeats the attempts of t. isPreempted says that it has proposed nothing, and an earlier transaction of this node waits.
+func (t *transaction) runInSlot(ctx context.Context) (isPreempted bool, _ error) {
 	for progressTime := time.Now(); ; {
-		earlier := c.current.Load()
+		earlier := t.current.Load()
 		retryContext, cancel := context.WithTimeout(ctx, unavailableTimeout)
-		err := c.retry(retryContext, 200*time.Millisecond, t.attemptInOrder)
+		err := t.retry(retryContext, 200*time.Millisecond, func(ctx context.Context) (err error) {
+			isPreempted, err = t.attemptInOrder(ctx)
+			return err
+		})
 		cancel()
-		if c.current.Load() != earlier {
+		if t.current.Load() != earlier {
 			progressTime = time.Now()
 		}
-		isContended := errors.Is(err, consensus.ErrConflict) && time.Since(progressTime) < contentionRoundTrips*c.getReportDuration()
-		if err == nil || ctx.Err() != nil || c.current.Load() == earlier && !isContended {
-			return t.proposed != nil, err
+		isContended := errors.Is(err, consensus.ErrConflict) && time.Since(progressTime) < contentionRoundTrips*t.getReportDuration()
+		if err == nil || ctx.Err() != nil || t.current.Load() == earlier && !isContended {
+			return isPreempted, err
 		}
 	}
 }
@@ -203,9 +215,14 @@ type transaction struct {
 	checkClient func() error
 	plan        planFunction
 	ticket      ticket
-	deadline    time.Time // Of the caller. Zero if it has none.
+	// localNumber orders the waiters of commitSlot. Unlike ticket, it ignores barriers and failed attempts, because a
+	// transaction that has released the slot would not notice the entry that makes it unnecessary.
+	localNumber int64
+	timeout     time.Duration // The time until deadline at the start.
+	deadline    time.Time     // Of the caller. Zero if it has none, or if the transaction never yields.
 	// proposed can be committed by any round. The change is not planned again until another entry has taken its index.
-	proposed *consensus.Entry
+	proposed   *consensus.Entry
+	failedCopy *localCopy // The copy on which an attempt has last failed by itself.
 	// barrierHead is the first confirmed head that needed a barrier. No earlier proposal has a later parent.
 	barrierHead consensus.Head
 }

@@ -25,9 +25,19 @@ func (c *Catalog) RecordPassedFence(ctx context.Context, definition *schema.Tabl
 
 // commitAndNotify commits a change that no client has sent. plan returns nil if there is none.
 func (c *Catalog) commitAndNotify(ctx context.Context, plan func(*ddl.State) *ddl.Change) error {
-	isProposed, err := c.commit(ctx, nil, func(state *ddl.State, _ confirmation) (*ddl.Change, error) { return plan(state), nil })
+	t := c.newInternalTransaction(plan)
+	t.takeTicket(ctx)
+	return t.runAndNotify(ctx)
+}
+
+func (c *Catalog) newInternalTransaction(plan func(*ddl.State) *ddl.Change) *transaction {
+	return &transaction{Catalog: c, plan: func(state *ddl.State, _ confirmation) (*ddl.Change, error) { return plan(state), nil }}
+}
+
+func (t *transaction) runAndNotify(ctx context.Context) error {
+	isProposed, err := t.run(ctx)
 	if err == nil && isProposed {
-		c.notifyNodes(c.ctx, c.current.Load().history.GetHead(), false)
+		t.notifyNodes(t.ctx, t.current.Load().history.GetHead(), false)
 	}
 	return err
 }

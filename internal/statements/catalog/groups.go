@@ -140,7 +140,9 @@ func (c *Catalog) recordStartedGroups(ctx context.Context, groups []manifest.Gro
 		if c.GetState().PlanStartedShards(groups) == nil {
 			return nil
 		}
-		return c.commitAndNotify(ctx, func(state *ddl.State) *ddl.Change { return state.PlanStartedShards(groups) })
+		t := c.newInternalTransaction(func(state *ddl.State) *ddl.Change { return state.PlanStartedShards(groups) })
+		t.takeCompletionTicket()
+		return t.runAndNotify(ctx)
 	})
 }
 

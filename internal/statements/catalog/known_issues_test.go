@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -39,36 +38,4 @@ func TestExpectedFailureDropNeedsFreeInode(t *testing.T) {
 	}
 	lacksInodes.Store(false)
 	c.mustExecute("s1r1", "DROP TABLE t")
-}
-
-// TEST-19. The second entry of each CREATE TABLE waits behind the first entries of the others. The clock is virtual.
-func TestExpectedFailureConcurrentCreationsStarveEachOther(t *testing.T) {
-	t.Parallel()
-	const timeout = 25 * time.Second
-	countSuccesses := func(clientCount int) (successCount int) {
-		result := runSimulation(t, 1, clusterSize{1, 1}, profile{}, func(c *simulatedCluster) {
-			defer c.lock()()
-			s := script{c}
-			s.start()
-			s.extraLatency = starvedLatency / 4
-			var statements []*statement
-			for index := range clientCount {
-				statements = append(statements, s.nodes[index%len(s.nodes)].process.startStatement(createKind, firstTable, timeout))
-			}
-			s.advanceClock(2 * timeout)
-			s.extraLatency = 0
-			for _, started := range statements {
-				if started.hasSucceeded() {
-					successCount++
-				}
-			}
-		})
-		if result.failure != "" {
-			t.Errorf("violation with %d clients: %s", clientCount, result.failure)
-		}
-		return successCount
-	}
-	if fewCount, manyCount := countSuccesses(12), countSuccesses(48); fewCount != 12 || manyCount >= fewCount {
-		t.Errorf("%d of 12 statements and %d of 48 have succeeded, expected 12 and fewer", fewCount, manyCount)
-	}
 }

@@ -22,6 +22,8 @@ const (
 	statementRoundTrips, statementWrites = 16, 5
 	// maximumTicketDelay is how long a transaction without a deadline lets later ones with a short timeout pass.
 	maximumTicketDelay = 10 * time.Second
+	// completionAdvance puts a transaction that completes a committed statement before those that have not begun.
+	completionAdvance = time.Hour
 	// firstLateNumber is above every Unix time in nanoseconds. See yieldNearDeadline.
 	firstLateNumber = math.MaxInt64 / 2
 )
@@ -105,9 +107,20 @@ func (q *proposerQueue) findPredecessor(own ticket) (predecessor ticket, isFound
 func (t *transaction) takeTicket(ctx context.Context) {
 	delay := maximumTicketDelay
 	if t.deadline, _ = ctx.Deadline(); !t.deadline.IsZero() {
-		delay = min(delay, time.Until(t.deadline)/2)
+		t.timeout = time.Until(t.deadline)
+		delay = min(delay, t.timeout/2)
 	}
-	t.ticket = ticket{time.Now().Add(delay).UnixNano(), t.node.Name}
+	t.setTicket(time.Now().Add(delay).UnixNano())
+}
+
+// takeCompletionTicket is for the second entry of a statement. Behind the first entries of later statements, it
+// would time out whenever the queue is longer than half of the timeout, and no statement would finish.
+func (t *transaction) takeCompletionTicket() {
+	t.setTicket(time.Now().Add(-completionAdvance).UnixNano())
+}
+
+func (t *transaction) setTicket(number int64) {
+	t.ticket, t.localNumber = ticket{number, t.node.Name}, number
 }
 
 // deferBarrier lets other transactions pass, because one entry makes every waiting barrier unnecessary.
@@ -124,25 +137,41 @@ func (t *transaction) renewTicket() {
 // yieldNearDeadline moves a transaction that will probably time out behind all others, except those with an earlier deadline.
 // Under overload, each would otherwise reach the front just before its deadline, and none would finish.
 func (t *transaction) yieldNearDeadline() {
-	neededDuration := statementRoundTrips*t.getReportDuration() + statementWrites*time.Duration(t.voteWriteDuration.Load())
-	if !t.deadline.IsZero() && time.Until(t.deadline) < neededDuration {
-		t.ticket.number = math.MaxInt64 - t.deadline.UnixNano()
+	estimatedDuration := statementRoundTrips*t.getReportDuration() + statementWrites*time.Duration(t.voteWriteDuration.Load())
+	measuredDuration := min(3*time.Duration(t.statementDuration.Load())/2, t.timeout/2)
+	if !t.deadline.IsZero() && time.Until(t.deadline) < max(estimatedDuration, measuredDuration) {
+		t.setTicket(math.MaxInt64 - t.deadline.UnixNano())
 	}
 }
 
+// recordStatementDuration takes the time from the last planning of a successful statement to its end, which includes the
+// wait for its groups and a second entry. statementDuration is a maximum that decays with each statement.
+func (c *Catalog) recordStatementDuration(duration time.Duration) {
+	c.statementDuration.Store(max(int64(duration), c.statementDuration.Load()/8*7))
+}
+
+// isPreempted reports whether t must release commitSlot. A transaction that has proposed keeps it, because its outcome is unknown.
+// One that has failed keeps it until the next entry, so that it reports the cause of an outage after unavailableTimeout.
+func (t *transaction) isPreempted() bool {
+	return t.proposed == nil && t.failedCopy != t.current.Load() && t.commitSlot.hasEarlierWaiter(t)
+}
+
 // attemptInOrder is attemptCommit with its waits in the queue. A transaction that fails by itself moves to the end.
-func (t *transaction) attemptInOrder(ctx context.Context) error {
+func (t *transaction) attemptInOrder(ctx context.Context) (isPreempted bool, _ error) {
 	for {
 		t.renewTicket()
 		earlier := t.current.Load()
 		err := t.attemptCommit(ctx)
 		hasWaited := errors.Is(err, errWaitedInQueue)
 		if err != nil && !hasWaited && ctx.Err() == nil && t.current.Load() == earlier {
-			t.ticket.number = t.queue.generateLastNumber()
+			t.ticket.number, t.failedCopy = t.queue.generateLastNumber(), earlier
 			t.renewTicket()
 		}
 		if !hasWaited || ctx.Err() != nil {
-			return err
+			return false, err
+		}
+		if t.isPreempted() {
+			return true, nil
 		}
 	}
 }
@@ -159,10 +188,13 @@ func (t *transaction) observeInOrder(ctx context.Context) (o consensus.Observati
 	return o, err
 }
 
-// waitForPredecessors returns when no node that answers has an earlier ticket, or after the next entry, which can make
-// the transaction unnecessary. A transaction that has proposed does not wait, because its outcome is unknown.
+// waitForPredecessors returns when no node that answers has an earlier ticket, when t is preempted, or after the next entry, which
+// can make the transaction unnecessary. A transaction that has proposed does not wait, because its outcome is unknown.
 func (t *transaction) waitForPredecessors(ctx context.Context) (hasWaited bool) {
 	for local := t.current.Load(); t.proposed == nil; {
+		if t.isPreempted() {
+			return true
+		}
 		t.renewTicket()
 		predecessor, isFound := t.queue.findPredecessor(t.ticket)
 		if !isFound {
