@@ -119,6 +119,7 @@ type Catalog struct {
 	statementDuration atomic.Int64 // See recordStatementDuration.
 	queue             proposerQueue
 	commitSlot        commitSlot
+	unrecordedStarts  unrecordedStarts
 
 	// acceptorMutex serializes changes of acceptor with their writes. It is locked before installMutex.
 	acceptorMutex sync.Mutex
@@ -165,6 +166,7 @@ func load(config Config, environment environment) (_ *Catalog, err error) {
 		config: config, environment: environment, startTime: time.Now(), files: files{fs: config.FS, directory: config.Directory},
 		hasCaughtUp: make(chan struct{}), startedGroups: map[string]startedGroup{}, divergedNodes: map[string]int{},
 		sweepRequests: make(chan struct{}, 1), queue: proposerQueue{numbers: map[string]int64{}},
+		unrecordedStarts: unrecordedStarts{other: map[string]reportedStarts{}},
 	}
 	c.node, _ = config.Topology.FindNode(config.NodeName)
 	c.voterIndex.Store(int64(c.node.Shard*topology.ReplicaCount + c.node.Replica))

@@ -59,7 +59,7 @@ func (s *commitSlot) hasEarlierWaiter(holder *transaction) bool {
 
 func (s *commitSlot) findFirstWaiter() (firstIndex int) {
 	for index, waiter := range s.waiters {
-		if waiter.yieldNearDeadline(); waiter.localNumber < s.waiters[firstIndex].localNumber {
+		if waiter.updateTicket(); waiter.localNumber < s.waiters[firstIndex].localNumber {
 			firstIndex = index
 		}
 	}

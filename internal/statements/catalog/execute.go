@@ -219,7 +219,10 @@ type transaction struct {
 	// transaction that has released the slot would not notice the entry that makes it unnecessary.
 	localNumber int64
 	timeout     time.Duration // The time until deadline at the start.
-	deadline    time.Time     // Of the caller. Zero if it has none, or if the transaction never yields.
+	deadline    time.Time     // Of the caller. Zero if it has none.
+	// Only takeCompletionTicket sets these. promotionIndex is 0 after the promotion.
+	isUnnecessary  func() bool
+	promotionIndex uint64
 	// proposed can be committed by any round. The change is not planned again until another entry has taken its index.
 	proposed   *consensus.Entry
 	failedCopy *localCopy // The copy on which an attempt has last failed by itself.
@@ -230,6 +233,9 @@ type transaction struct {
 func (t *transaction) attemptCommit(ctx context.Context) error {
 	proposal := t.proposed
 	if proposal == nil {
+		if t.isUnnecessary != nil && t.isUnnecessary() {
+			return nil
+		}
 		confirmed, err := t.confirm(ctx)
 		if err != nil {
 			return err
@@ -242,6 +248,7 @@ func (t *transaction) attemptCommit(ctx context.Context) error {
 		if change == nil || err != nil {
 			return err
 		}
+		local.state.AddStartedShards(change, t.unrecordedStarts.listAll(local.history))
 		proposal = consensus.EncodeEntry(t.newEntry(local.history, change))
 	}
 	o, err := t.observeInOrder(ctx)

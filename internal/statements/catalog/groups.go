@@ -135,17 +135,6 @@ func (c *Catalog) findRequiredGeneration(ctx context.Context, group manifest.Gro
 	}
 }
 
-func (c *Catalog) recordStartedGroups(ctx context.Context, groups []manifest.GroupID) error {
-	return c.retry(ctx, 200*time.Millisecond, func(ctx context.Context) error {
-		if c.GetState().PlanStartedShards(groups) == nil {
-			return nil
-		}
-		t := c.newInternalTransaction(func(state *ddl.State) *ddl.Change { return state.PlanStartedShards(groups) })
-		t.takeCompletionTicket()
-		return t.runAndNotify(ctx)
-	})
-}
-
 // recordAbandonedStarts records the groups that start after their statement has ended, or after its node has died.
 // It also records the detached rows of the groups that start after the upgrade from format 1.
 func (c *Catalog) recordAbandonedStarts() {

@@ -22,6 +22,8 @@ const (
 	statementRoundTrips, statementWrites = 16, 5
 	// maximumTicketDelay is how long a transaction without a deadline lets later ones with a short timeout pass.
 	maximumTicketDelay = 10 * time.Second
+	// completionEntryCount entries include a change that is reported now: the running one was planned without it.
+	completionEntryCount = 2
 	// completionAdvance puts a transaction that completes a committed statement before those that have not begun.
 	completionAdvance = time.Hour
 	// firstLateNumber is above every Unix time in nanoseconds. See yieldNearDeadline.
@@ -113,10 +115,10 @@ func (t *transaction) takeTicket(ctx context.Context) {
 	t.setTicket(time.Now().Add(delay).UnixNano())
 }
 
-// takeCompletionTicket is for the second entry of a statement. Behind the first entries of later statements, it
-// would time out whenever the queue is longer than half of the timeout, and no statement would finish.
-func (t *transaction) takeCompletionTicket() {
-	t.setTicket(time.Now().Add(-completionAdvance).UnixNano())
+// takeCompletionTicket is for the second entry of a statement, which isUnnecessary once another entry has included its change.
+func (t *transaction) takeCompletionTicket(ctx context.Context, isUnnecessary func() bool) {
+	t.takeTicket(ctx)
+	t.isUnnecessary, t.promotionIndex = isUnnecessary, t.current.Load().history.GetHead().Index+completionEntryCount
 }
 
 func (t *transaction) setTicket(number int64) {
@@ -132,6 +134,25 @@ func (t *transaction) deferBarrier() {
 
 func (t *transaction) renewTicket() {
 	t.queue.publishNumber(t.ticket.number, ticketLeaseFactor*t.getProposerTimeout())
+}
+
+// updateTicket runs while t waits for another transaction.
+func (t *transaction) updateTicket() {
+	if t.isUnnecessary == nil {
+		t.yieldNearDeadline()
+	} else if t.promotionIndex != 0 {
+		t.promoteCompletion()
+	}
+}
+
+// promoteCompletion moves t to the front if no other entry is likely to include its change. Behind the first entries of later
+// statements it would time out whenever the queue is longer than half of the timeout, and no statement would finish.
+func (t *transaction) promoteCompletion() {
+	isNearDeadline := !t.deadline.IsZero() && time.Until(t.deadline) < t.timeout/2
+	if isNearDeadline || t.current.Load().history.GetHead().Index >= t.promotionIndex || t.isUnnecessary() {
+		t.promotionIndex = 0
+		t.setTicket(time.Now().Add(-completionAdvance).UnixNano())
+	}
 }
 
 // yieldNearDeadline moves a transaction that will probably time out behind all others, except those with an earlier deadline.
@@ -200,7 +221,7 @@ func (t *transaction) waitForPredecessors(ctx context.Context) (hasWaited bool) 
 		if !isFound {
 			break
 		}
-		t.yieldNearDeadline()
+		t.updateTicket()
 		report := t.requestProposerReport(ctx, predecessor.nodeName)
 		switch {
 		case ctx.Err() != nil:

@@ -12,7 +12,7 @@ type reportRequest struct {
 	KnownBallot consensus.Ballot `cbor:"1,keyasint,omitzero"`
 }
 
-// requestReport returns the complete report of a node, and records its ticket.
+// requestReport returns the complete report of a node, and records its ticket and its started groups.
 func (c *Catalog) requestReport(ctx context.Context, nodeName string) (*consensus.Report, error) {
 	request, known := &reportRequest{}, c.acceptor.Load().Record.Vote
 	if len(known.Entry) > 0 {
@@ -26,6 +26,7 @@ func (c *Catalog) requestReport(ctx context.Context, nodeName string) (*consensu
 		report.Acceptor.Record.Vote.Entry, report.OmitsKnownEntry = known.Entry, false
 	}
 	c.queue.recordTicket(ticket{report.TicketNumber, nodeName})
+	c.unrecordedStarts.recordReport(report)
 	return report, nil
 }
 
@@ -42,7 +43,7 @@ func (c *Catalog) buildReport(acceptor consensus.Acceptor) *consensus.Report {
 	report := &consensus.Report{
 		Node: c.node.Name, Shard: c.node.Shard, Position: c.current.Load().getPosition(), Acceptor: acceptor,
 		ShardCount: c.config.Topology.GetShardCount(), HasTables: c.hasTables, DivergedNodes: c.listDivergedNodes(),
-		TicketNumber: c.queue.getPublishedNumber(),
+		TicketNumber: c.queue.getPublishedNumber(), StartedGroups: c.unrecordedStarts.listOwn(),
 	}
 	if acceptor.Record.Vote.Base != report.Position.Head {
 		report.Acceptor.Record.Vote.Entry = nil // Its index is decided.

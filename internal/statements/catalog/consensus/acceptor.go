@@ -3,6 +3,8 @@ package consensus
 import (
 	"cmp"
 	"errors"
+
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
 // ErrConflict means that a round has met another round, or an entry that it did not know. It can be repeated at once.
@@ -107,4 +109,6 @@ type Report struct {
 	TicketNumber int64 `cbor:"11,keyasint,omitempty"`
 	// OmitsKnownEntry is set only in transit. It says that the vote has the entry which the request has named.
 	OmitsKnownEntry bool `cbor:"12,keyasint,omitempty"`
+	// StartedGroups have logged a new table, which the node waits for an entry to record.
+	StartedGroups []manifest.GroupID `cbor:"13,keyasint,omitempty"`
 }

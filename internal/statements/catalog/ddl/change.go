@@ -278,16 +278,26 @@ func (s *State) updateTable(uuid string, update func(*Table)) {
 
 // PlanStartedShards returns the change that records that groups have logged a definition, or nil if s records that of all.
 func (s *State) PlanStartedShards(groups []manifest.GroupID) *Change {
-	started := map[string][]int{}
-	for _, group := range groups {
-		if table := s.tablesByUUID[group.Table]; table != nil && !table.IsStarted(group.Shard) {
-			started[group.Table] = append(started[group.Table], group.Shard)
-		}
-	}
-	if len(started) == 0 {
+	change := &Change{Summary: "(shards have started a new table)"}
+	if s.AddStartedShards(change, groups); change.StartedShards == nil {
 		return nil
 	}
-	return &Change{Summary: "(shards have started a new table)", StartedShards: started}
+	return change
+}
+
+// AddStartedShards makes change, which was planned on s, also record that groups have logged a definition.
+func (s *State) AddStartedShards(change *Change, groups []manifest.GroupID) {
+	for _, group := range groups {
+		table, shards := s.tablesByUUID[group.Table], change.StartedShards[group.Table]
+		index, isListed := slices.BinarySearch(shards, group.Shard)
+		if isListed || table == nil || table.IsStarted(group.Shard) || slices.Contains(change.DroppedTables, group.Table) {
+			continue
+		}
+		if change.StartedShards == nil {
+			change.StartedShards = map[string][]int{}
+		}
+		change.StartedShards[group.Table] = slices.Insert(shards, index, group.Shard)
+	}
 }
 
 // tombstoneSet is an immutable set of table UUIDs. Its maps are in descending order of size, and merge like the digits of
