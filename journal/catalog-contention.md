@@ -72,6 +72,39 @@ against 19 of 82 before, in one run each. A round took 0.3 to 1 s there, so that
 The random schedules of the simulator meet fewer conflicts. Their rarest requirement, an adoption, occurred in 15 of 100 schedules with an operator, before and after.
 The 20 of a normal run so missed it by chance, and each with three shards or more now ends with a further fork: 21 of 100.
 
+## Overload
+
+With more clients than the catalog serves within one timeout, [no `CREATE TABLE` succeeded](bugs/TEST-19.md). The queue had two gaps: the second entry of a statement took a
+new ticket at the end, and only the one transaction that held its node's slot had a ticket at all.
+
+The simulator, with two shards, latencies up to 100 ms, a timeout of 25 s, and closed-loop clients. Each cell has the statements that succeeded in the second of two minutes, for one seed.
+One client completes 29 `CREATE TABLE` or 63 `ALTER`.
+
+| 48 clients | Before | The slot follows the tickets, and the second entry goes first | And a transaction stays on time while nothing precedes it | And other entries include the started shards |
+| --- | --- | --- | --- | --- |
+| `CREATE`, 1 node | 2 | 31 | 29 | 79 |
+| `CREATE`, 6 nodes | 0 | 29 | 32 | 63 |
+| `ALTER`, 1 node | 35 | 53 | 77 | 77 |
+| `ALTER`, 6 nodes | 63 or more | 49 | 66 | 66 |
+
+My first guess, to test every transaction for lateness at every step, was wrong. The next in line is always almost late, so it began, became late during its confirmation, and yielded.
+
+Real processes, two shards, on a shared machine with a load average of up to 170. Each cell has successful statements a second, from one run.
+
+| Workload | 1 client | 48 clients on 6 nodes | 48 on 1 node |
+| --- | --- | --- | --- |
+| `CREATE`, syncs of 50 ms, before | 0.35 | 0 | |
+| The same, without started shards in other entries | 0.44 | 0.59 | 0.63; 0.57 beside the next run |
+| The same, with them | | | 1.05 |
+| `DELETE`, syncs of 50 ms | 0.99 | 1.68 | 2.13 |
+| `CREATE`, all processes and 12 busy loops on one core, without started shards in other entries | 2.00 | 2.10 | 2.13 |
+| `DELETE`, the same | 3.02 | 3.58 | 3.72 |
+
+| Option | Outcome |
+| --- | --- |
+| Several statements in one entry | Not built. It would raise the rate further, but needs a new stored form, plans on uncommitted states, and an outcome for each client of a shared proposal. |
+| The second entry lends its turn to the node's next statement | Not built. One busy node would keep the turn for ever. |
+
 ## Two tests of the migration
 
 | Test | Cause | Change |

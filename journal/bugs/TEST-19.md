@@ -18,6 +18,16 @@ Their statements cannot be repeated, so they now have 8 or 10 s.
 **Limit.** With 32 fault tests on 3 cores, in-process shards elected no leader within 60 s, and `CREATE TABLE` exceeded its 25 s, often with
 "another node is changing the catalog". By reading, each voter starts to record a new table's shards after about 1 s, and slow rounds then preempt each other. [Proposers that abort each other](../catalog-contention.md) has the trace and two fixes: the wait for a running round, and a queue.
 
-**Open.** With syncs of 50 ms, a model that wrote none of the code measured 0.33 `CREATE TABLE` a second for one client and 0.77 for 12. 48 clients completed none of 144: half got code 242, and half 341.
-By reading, each needs a second entry for its started shards (`recordStartedGroups`), which waits behind all the new statements. Batching entries was not built.
-`TestExpectedFailureConcurrentCreationsStarveEachOther` shows it on a virtual clock.
+## No CREATE TABLE succeeded under overload
+
+**Found by** a model that wrote none of the code. With syncs of 50 ms, one client completed 0.33 `CREATE TABLE` a second, and 48 clients none of 144: half got code 242, and half 341.
+
+**Cause.** A `CREATE TABLE` needs a second entry for its started shards, which waited behind the first entries of all later statements. A node also served its own statements in
+the order of arrival, so each began just before its timeout.
+
+**Fix.** A node serves its statements by their tickets, and one that has too little time left yields. The started shards go into the next entry of any statement, or else to the front of the queue.
+[The measurements](../catalog-contention.md#overload) have the gain of each change.
+
+**Cost.** A report has up to 256 started groups. Beside other DDL, a `CREATE TABLE` waits for up to two entries before it asks for its own. Statements beyond the rate of the catalog still get code 242.
+
+**Test.** `TestOverloadKeepsRateOfOneClient`, on a virtual clock. It replaces `TestExpectedFailureConcurrentCreationsStarveEachOther`.
