@@ -33,6 +33,7 @@ import (
 	"lodestone.example/lodestone.git/internal/node/server/relay"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica"
+	"lodestone.example/lodestone.git/internal/replica/diskbudget"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/sql/layout"
@@ -219,7 +220,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	limits := replication.DefaultLimits
 	limits.MaxUnmergedParts = budget.maxUnmergedParts
 	n.host, err = replica.Open(replica.Config{
-		Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory, FS: filesystem, WriteCache: writeCache,
+		Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory, FS: filesystem, WriteCache: writeCache, GetInodeUsage: diskbudget.GetLocalInodeUsage,
 		Etcd: etcd, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards,
 		PartCache:            partCache,
 		JournalCacheBytes:    budget.journalCacheBytes,

@@ -3,11 +3,23 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"syscall"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/diskqueue"
+)
+
+const fileCallRetryDelay = 500 * time.Millisecond
+
+var (
+	fileCallWork = Work{Effect: "parts cannot be renamed or made durable", Action: RetryAction}
+	cleanupWork  = Work{Effect: "files that are out of use cannot be moved or deleted", Action: RetryAction}
 )
 
 var errDiskStalled = fmt.Errorf("a call to the disk has taken over %v", diskqueue.StallTimeout)
@@ -21,6 +33,34 @@ func (g *group) enqueueDiskCall(call func() error) {
 		}
 		return call()
 	})
+}
+
+// enqueueFileCall is enqueueDiskCall for a call that can be repeated. It waits for a free file descriptor, like a stalled disk.
+func (g *group) enqueueFileCall(call func() error) {
+	g.enqueueDiskCall(func() error { return g.retryFileCall(call, isDescriptorShortage) })
+}
+
+func isDescriptorShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
+
+// retryFileCall repeats call while isTransient holds for its error and the group runs. It lowers the health meanwhile.
+func (g *group) retryFileCall(call func() error, isTransient func(error) bool) error {
+	err := call()
+	if err == nil || !isTransient(err) {
+		return err
+	}
+	g.logger.Warn("a file operation failed, and will be tried again", "error", err)
+	defer g.workFailures.record(fileCallWork, nil) // Another call that still fails records that again.
+	for ; err != nil && isTransient(err) && wait.Sleep(g.tasks.ctx, fileCallRetryDelay); err = call() {
+		g.workFailures.record(fileCallWork, err)
+	}
+	return err
+}
+
+// syncParts fails only if the parts directory is gone, or the group has stopped. An I/O error stops the node.
+func (g *group) syncParts() error {
+	return g.retryFileCall(g.files.SyncParts, func(err error) bool { return !errors.Is(err, fs.ErrNotExist) })
 }
 
 // waitForDisk returns once the disk calls so far have run, or one has failed and the node is stopping.
@@ -48,7 +88,7 @@ func (g *group) waitForReadableFiles(ctx context.Context) error {
 // enqueueJournalWrite runs under the mutex.
 func (g *group) enqueueJournalWrite(write *replication.JournalWrite) {
 	if write.Snapshot != nil && !write.AreRenamesDurable {
-		g.enqueueDiskCall(g.files.SyncParts)
+		g.enqueueDiskCall(g.syncParts)
 	}
 	commit := g.journal.PrepareWrite(write)
 	g.queueBlockWrites(write.Blocks)
@@ -64,12 +104,12 @@ func (g *group) enqueueJournalWrite(write *replication.JournalWrite) {
 }
 
 // syncFiles performs Actions.SyncFiles. The sync is not in the queue, because no later call depends on it.
-func (g *group) syncFiles(context.Context) {
-	if err := g.files.SyncParts(); err != nil {
+func (g *group) syncFiles(ctx context.Context) {
+	if err := g.syncParts(); err == nil {
+		g.enqueueEvent(g.machine.HandleFilesSynced)
+	} else if ctx.Err() == nil {
 		g.failHost(err)
-		return
 	}
-	g.enqueueEvent(g.machine.HandleFilesSynced)
 }
 
 // enqueueAppliedSync is startAppliedSync for the machine's present state. It runs under the mutex.

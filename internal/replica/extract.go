@@ -63,6 +63,11 @@ func (g *group) findExtractionWrites(ctx context.Context, id schema.BlockID, pla
 // extractMissing takes rows that a peer could not supply from this replica's files that match no expected part.
 // If planned is not nil, it changes nothing, and appends the files that it would publish.
 func (g *group) extractMissing(ctx context.Context, requestedRanges []inventory.RequestedRange, planned *extractionPlan) (err error) {
+	for _, name := range g.files.ListDirectory(partstore.DetachedDirectory) {
+		if expandError := g.files.ExpandBrokenPack(name); !part.IsDamagedContent(expandError) {
+			err = errors.Join(err, expandError)
+		}
+	}
 	sources := map[string]inventory.File{}
 	for _, directory := range []string{partstore.SalvageDirectory, partstore.DetachedDirectory} {
 		for _, name := range g.files.ListDirectory(directory) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,7 @@ import (
 func (g *group) enqueueFileActions(actions inventory.Actions) {
 	for _, activation := range actions.Activate {
 		g.insertedRowCount.Add(activation.File.RowCount)
-		g.enqueueDiskCall(func() error {
+		g.enqueueFileCall(func() error {
 			if err := g.files.Activate(activation); errors.Is(err, fs.ErrNotExist) {
 				g.enqueueEvent(func() { g.machine.RemoveFile(activation.File) })
 			} else if err != nil {
@@ -31,10 +32,10 @@ func (g *group) enqueueFileActions(actions inventory.Actions) {
 		})
 	}
 	if len(actions.Salvage) > 0 {
-		g.enqueueDiskCall(g.files.PrepareSalvage(actions.Salvage, partstore.SalvagePrefix))
+		g.enqueueFileCall(g.files.PrepareSalvage(actions.Salvage, partstore.SalvagePrefix))
 	}
 	if len(actions.OnlyStaged) > 0 {
-		g.enqueueDiskCall(g.files.PrepareSalvage(actions.OnlyStaged, partstore.OnlyStagedPrefix))
+		g.enqueueFileCall(g.files.PrepareSalvage(actions.OnlyStaged, partstore.OnlyStagedPrefix))
 	}
 	for _, file := range actions.Quarantine {
 		g.enqueueDetach(file.FileName(), partstore.ReasonUnexpected)
@@ -69,28 +70,40 @@ func (g *group) discardDamagedStagedFiles(ctx context.Context, journaled manifes
 	g.files.DiscardDamagedStagedFiles(ctx, mayHaveLostRows)
 }
 
-// publishFiles gives synced temporary files their names, makes those durable and adds them to the inventory.
+// publishFiles gives synced temporary files their names, makes those durable and adds them to the inventory. It owns the files: it
+// deletes a temporary one that it cannot rename, and it does not return before a renamed one is on its way into the inventory.
 func (g *group) publishFiles(ctx context.Context, temporaryPaths []string, files []inventory.File) error {
 	// The files can lack a dropped column, so no crash may bring back the schema that has it.
 	var waitForSchemaSync func(context.Context) error
 	g.runLocked(func() { waitForSchemaSync = g.waitForSchemaSync })
 	if err := waitForSchemaSync(g.tasks.ctx); err != nil {
-		return err
+		return err // The group has stopped, and the next start deletes the files.
 	}
-	s := g.files
-	var err error
+	var installed []inventory.File
+	var installError error
 	for index, file := range files {
-		err = errors.Join(err, s.InstallFile(temporaryPaths[index], file.FileName()))
+		if err := g.files.InstallFile(temporaryPaths[index], file.FileName()); err != nil {
+			installError = cmp.Or(installError, err)
+			g.files.DiscardTemporaryFile(temporaryPaths[index])
+		} else {
+			installed = append(installed, file)
+		}
 	}
-	if err := errors.Join(err, s.SyncParts()); err != nil {
-		return err
+	if installed == nil {
+		return installError
 	}
-	return g.postAndWait(ctx, func() {
-		for _, file := range files {
+	if err := g.syncParts(); err != nil {
+		return err // The files are gone with their directory, or the next start lists them.
+	}
+	return cmp.Or(installError, g.postAndWait(ctx, func() {
+		for _, file := range installed {
 			g.machine.AddFile(file)
 		}
-	})
+	}))
 }
+
+// scheduleFileCheck starts checkFiles. It can be called under any lock, and before the group runs.
+func (g *group) scheduleFileCheck() { g.enqueueEvent(func() { g.tasks.start(g.checkFiles) }) }
 
 // checkFiles removes from the inventory the files that are no longer on the disk.
 func (g *group) checkFiles(ctx context.Context) {

@@ -83,6 +83,7 @@ type group struct {
 	blockSenders      []*blockSender // Those that follow the applied records.
 
 	downloads       suspendedDownloads // It has its own mutex.
+	mergeSizes      mergeSizes         // So has this.
 	readConfirmer   readConfirmer      // So has this.
 	damagedPaths    sync.Map           // Has the paths of the detached files whose content is known to be damaged.
 	digestReads     singleflight.Group // Of the restore commands.
@@ -113,7 +114,8 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 	}
 	if g.files, err = partstore.Open(partstore.Config{
 		FS: h.config.FS, Cache: h.config.PartCache, WriteCache: h.config.WriteCache, Logger: g.logger, Directory: h.getPath(tablesDirectory, tableUUID), OnFatalError: h.fail,
-		FormatVersion: h.GetFormatVersion, MinPackedParts: h.config.MinPackedParts,
+		FormatVersion: h.GetFormatVersion, MinPackedParts: h.config.MinPackedParts, Budget: h.budget,
+		OnCleanup: func(err error) { g.workFailures.record(cleanupWork, err) }, OnLostParts: g.scheduleFileCheck,
 	}, &disk); err != nil {
 		return nil, err
 	}

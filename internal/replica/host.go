@@ -65,6 +65,8 @@ type Config struct {
 	DataDirectory string
 	FS            vfs.FS
 	WriteCache    *writecache.FS // Nil, or one that FS and PartCache use.
+	// GetInodeUsage describes FS. If it is nil, inodes are not limited.
+	GetInodeUsage func(directory string) (diskbudget.InodeUsage, error)
 	Etcd          *clientv3.Client
 	PeerClient    *peer.Client
 	PeerServer    *peer.Server
@@ -178,6 +180,7 @@ func Open(config Config) (*Host, error) {
 	}
 	h.groups.Store(&map[string]*group{})
 	h.budget = diskbudget.New(config.FS, config.DataDirectory, config.NodeName, config.FetchBytesPerSecond)
+	h.budget.GetInodeUsage = config.GetInodeUsage
 	h.merges.wakeups = [laneCount]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}
 	h.merges.memory = merge.NewBudget(max(config.MergeMemoryBytes/2, mergeWorkerBytes))
 	h.links.initialize(node.Replica, h.process)

@@ -236,7 +236,7 @@ func (g *group) writeMerge(
 	if err := g.files.KeepAbandonedColumns(options.Table, sources...); err != nil {
 		return "", nil, err
 	}
-	reservation, err := g.host.budget.Reserve(job.SizeBytes, false)
+	reservation, err := g.host.budget.Reserve(g.mergeSizes.getReservedBytes(job, options.Table.Version), false)
 	if err != nil {
 		return "", nil, err
 	}
@@ -284,6 +284,9 @@ func (g *group) writeMerge(
 	return path, func() error {
 		defer reservation.Release()
 		err := mergeError
+		if refusedBytes := reservation.GetRefusedBytes(); err == nil || refusedBytes > 0 {
+			g.mergeSizes.record(job.Target, options.Table.Version, refusedBytes)
+		}
 		if err == nil {
 			err = errors.Join(partstore.CheckSummary(summary, job.Target.RowCount, job.Target.AttemptIDSum), file.Sync())
 		}

@@ -78,6 +78,7 @@ func (g *group) handleEvidence(ctx context.Context, request *evidenceRequest, st
 		g.files.LogFailure("extract missing rows", g.extractMissing(ctx, missing, nil))
 	}
 	var evidence replicaEvidence
+	var listError error
 	g.readState(func() {
 		evidence.Report, evidence.Restore = g.machine.GetVoteReport(), g.findRestoreSince(time.Now().Add(-request.RestoreAge), request.CommandID)
 		evidence.Unproven = g.machine.ListUnproven()
@@ -88,11 +89,14 @@ func (g *group) handleEvidence(ctx context.Context, request *evidenceRequest, st
 				return request.ExtractsMissing && slices.Contains(g.machine.Inventory().ListOrphans(file.Partition), file)
 			})
 			// The inventory does not know of a deleted file until a restore checks it, which a dry run must not do.
-			g.enqueueDiskCall(func() error { evidence.Files = g.files.SelectExisting(evidence.Files); return nil })
+			g.enqueueDiskCall(func() error { evidence.Files, listError = g.files.SelectExisting(evidence.Files); return nil })
 		}
 	})
 	if err := g.disk.Flush(ctx); err != nil {
 		return err
+	}
+	if listError != nil {
+		return listError
 	}
 	if request.RestoreAge != 0 {
 		evidence.HeldNames = g.salvager.ListHeldFiles()

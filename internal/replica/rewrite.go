@@ -56,7 +56,11 @@ func (g *group) rewriteFile(ctx context.Context, file inventory.File, effect str
 // waitForReplacedFiles waits for the deletion of the parts that have left the inventory so far. That follows a sync of
 // the journal, and the end of the queries that read them.
 func (g *group) waitForReplacedFiles(ctx context.Context, partitionID string) error {
-	for _, name := range g.files.ListDirectory(partstore.PartsDirectory) {
+	names, err := g.files.FS.List(g.files.GetPath(partstore.PartsDirectory))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, name := range names {
 		file, isPart := inventory.ParseFileName(name)
 		for isPart && manifest.SelectsPartition(partitionID, file.Partition) && g.isAwaitingDeletion(file) {
 			if !wait.Sleep(ctx, removalPollInterval) {
@@ -65,7 +69,7 @@ func (g *group) waitForReplacedFiles(ctx context.Context, partitionID string) er
 		}
 	}
 	g.files.RemoveRecycledFiles()
-	return g.files.CompactPacks(ctx)
+	return errors.Join(g.files.CompactPacks(ctx), g.files.RetryCleanups())
 }
 
 func (g *group) isAwaitingDeletion(file inventory.File) bool {

@@ -87,6 +87,7 @@ func (g *group) verifyFiles(ctx context.Context, partitionID string, throttle fu
 	}
 	var files []inventory.File
 	g.runLocked(func() { files = g.machine.Inventory().ListFiles() })
+	repairError := g.tasks.run(ctx, func(ctx context.Context) error { return g.repairPacks(ctx, throttle) })
 	if throttle != nil && len(files) > 0 {
 		// A pass of the scrub can take days. From a fixed start, a node that restarts more often would never reach the last files.
 		start := rand.IntN(len(files))
@@ -119,7 +120,20 @@ func (g *group) verifyFiles(ctx context.Context, partitionID string, throttle fu
 		}
 		report(one[0], err)
 	}
-	return nil
+	return repairError
+}
+
+// repairPacks checks the bytes of the packs that belong to no part. throttle can be nil.
+func (g *group) repairPacks(ctx context.Context, throttle func(int) error) error {
+	return g.files.RepairPacks(ctx, func() error {
+		if throttle == nil {
+			return nil
+		}
+		return throttle(minScrubFileBytes)
+	}, func(path string, cause error) {
+		g.logger.Error("the table of contents of a pack is damaged, and is written again", "path", path, "error", cause)
+		g.host.metrics.corruptParts.Inc()
+	})
 }
 
 var scrubWork = Work{Effect: "the scrub cannot verify the parts", Action: "Check the disk of that node."}

@@ -81,12 +81,13 @@ func (g *group) stageParts(ctx context.Context, request *shard.StageRequest, sou
 		return err
 	}
 	defer releaseSlot()
-	reservation, err := g.host.budget.Reserve(sizeBytes, true)
+	fileCount := g.files.CountCreatedFiles(request.Parts)
+	reservation, err := g.host.budget.ReserveFiles(sizeBytes, fileCount, true)
 	if err != nil && request.IsDelivery {
-		reservation, err = g.host.budget.ReserveForDelivery(sizeBytes)
+		reservation, err = g.host.budget.ReserveForDelivery(sizeBytes, fileCount)
 	}
 	if err != nil {
-		g.recordStageResult(sizeBytes, err)
+		g.recordStageResult(sizeBytes, fileCount, err)
 		return err
 	}
 	defer reservation.Release()
@@ -96,7 +97,7 @@ func (g *group) stageParts(ctx context.Context, request *shard.StageRequest, sou
 		r.Usage = writecache.ReadSoon
 	}
 	err = g.files.Stage(request.Ticket, files, func() error { return r.ReceiveStaged(source, files, request.Parts, reservation) })
-	g.recordStageResult(sizeBytes, err)
+	g.recordStageResult(sizeBytes, fileCount, err)
 	if err != nil {
 		return fmt.Errorf("stage %d bytes: %w", sizeBytes, err)
 	}

@@ -29,13 +29,15 @@ const (
 	storageProbeInterval = 10 * time.Second
 	// replicaProbeInterval is the delay before each probe by which a leader follows the disks after a refused insert.
 	replicaProbeInterval = 500 * time.Millisecond
-	// maxProbedInsertBytes keeps the refusal of one very large insert from marking a disk as full.
+	// maxProbedInsertBytes and maxProbedFileCount keep the refusal of one very large insert from marking a disk as full.
 	maxProbedInsertBytes = 64 << 20
+	maxProbedFileCount   = 100
 )
 
-// stageFailure is an insert of sizeBytes that this node's disk has refused.
+// stageFailure is an insert of sizeBytes in fileCount files that this node's disk has refused.
 type stageFailure struct {
 	sizeBytes uint64
+	fileCount int
 	cause     error
 }
 
@@ -69,12 +71,12 @@ func (f spillFile) Write(data []byte) (int, error) {
 }
 
 // recordStageResult keeps a failure of the disk until an insert or a probe succeeds. It ignores those of the sender.
-func (g *group) recordStageResult(sizeBytes uint64, err error) {
+func (g *group) recordStageResult(sizeBytes uint64, fileCount int, err error) {
 	if _, isInterrupted := errors.AsType[partstore.InterruptedError](err); err == nil {
 		g.stageFailure.Store(nil)
 		g.host.storageProbe.spillError.Store(nil)
 	} else if !isInterrupted && !part.IsDamagedContent(err) {
-		g.stageFailure.Store(&stageFailure{sizeBytes: sizeBytes, cause: err})
+		g.stageFailure.Store(&stageFailure{sizeBytes: sizeBytes, fileCount: fileCount, cause: err})
 	}
 }
 
@@ -120,11 +122,11 @@ func (h *Host) CheckStorage(statuses []shard.GroupStatus) {
 
 // probeStorage tests the data directory, and the part directory of each group whose last insert has failed.
 func (h *Host) probeStorage() error {
-	err := h.probeDirectory(h.config.DataDirectory, probeFileBytes, h.syncProbeFile)
+	err := h.probeDirectory(h.config.DataDirectory, probeFileBytes, 1, h.syncProbeFile)
 	h.storageProbe.lastError.Store(&err)
 	// An insert ends at its first failed write, so its size is unknown and counts as the maximum.
 	spillError := h.storageProbe.spillError.Load()
-	if spillError != nil && h.probeDirectory(h.config.DataDirectory, maxProbedInsertBytes, vfs.File.Close) == nil {
+	if spillError != nil && h.probeDirectory(h.config.DataDirectory, maxProbedInsertBytes, 1, vfs.File.Close) == nil {
 		h.storageProbe.spillError.CompareAndSwap(spillError, nil)
 	}
 	for _, table := range h.ListGroups() {
@@ -133,7 +135,7 @@ func (h *Host) probeStorage() error {
 			continue
 		}
 		failure, directory := g.stageFailure.Load(), h.getPath(tablesDirectory, table, partstore.PartsDirectory)
-		if failure != nil && h.probeDirectory(directory, min(failure.sizeBytes, maxProbedInsertBytes), partstore.SyncAndClose) == nil {
+		if failure != nil && h.probeDirectory(directory, min(failure.sizeBytes, maxProbedInsertBytes), min(failure.fileCount, maxProbedFileCount), partstore.SyncAndClose) == nil {
 			g.stageFailure.CompareAndSwap(failure, nil)
 		}
 	}
@@ -165,7 +167,7 @@ func (g *group) startReplicaProbe() {
 func (g *group) handleProbe(ctx context.Context, table *string, _ *peer.Stream) error {
 	select {
 	case result := <-g.host.storageProbe.runs.DoChan(*table, func() (any, error) {
-		return nil, g.host.probeDirectory(g.files.GetPath(partstore.PartsDirectory), probeFileBytes, partstore.SyncAndClose)
+		return nil, g.host.probeDirectory(g.files.GetPath(partstore.PartsDirectory), probeFileBytes, 1, partstore.SyncAndClose)
 	}):
 		return result.Err
 	case <-ctx.Done():
@@ -173,13 +175,13 @@ func (g *group) handleProbe(ctx context.Context, table *string, _ *peer.Stream) 
 	}
 }
 
-// probeDirectory reserves sizeBytes as an insert does, and writes and removes a small file.
-func (h *Host) probeDirectory(directory string, sizeBytes uint64, closeFile func(vfs.File) error) error {
+// probeDirectory reserves sizeBytes and fileCount as an insert does, and writes and removes a small file.
+func (h *Host) probeDirectory(directory string, sizeBytes uint64, fileCount int, closeFile func(vfs.File) error) error {
 	h.storageProbe.mutex.Lock()
 	defer h.storageProbe.mutex.Unlock()
 	h.storageProbe.startedAt.Store(new(time.Now()))
 	defer h.storageProbe.startedAt.Store(nil)
-	reservation, err := h.budget.Reserve(sizeBytes, true)
+	reservation, err := h.budget.ReserveFiles(sizeBytes, fileCount, true)
 	if err != nil {
 		return err
 	}

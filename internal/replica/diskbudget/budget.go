@@ -1,9 +1,8 @@
-// Package diskbudget shares the disk space and bandwidth of a node among inserts, merges, fetches and the scrub.
+// Package diskbudget shares the disk space, inodes and bandwidth of a node among inserts, merges, fetches and the scrub.
 package diskbudget
 
 import (
 	"context"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,13 +44,17 @@ type Budget struct {
 	ScrubLimiter *rate.Limiter
 	stageSlots   chan struct{} // Has an element for each transfer of an insert.
 
+	// GetInodeUsage is set before the first use. If it is nil, inodes are not limited.
+	GetInodeUsage func(directory string) (InodeUsage, error)
+
 	reclaimSpace atomic.Pointer[func()] // See SetSpaceReclaimer.
 
-	mutex         sync.Mutex
-	reservedBytes uint64
-	windowStart   time.Time
-	windowBytes   uint64
-	bulkIngestAt  time.Time
+	mutex          sync.Mutex
+	reservedBytes  uint64
+	reservedInodes uint64
+	windowStart    time.Time
+	windowBytes    uint64
+	bulkIngestAt   time.Time
 }
 
 // New returns the budget of the disk of directory. A fetchBytesPerSecond of 0 means no cap.
@@ -74,21 +77,55 @@ func GetReservedBytes(totalBytes uint64) uint64 {
 
 // Reservation is the free space that a writer has claimed and not yet used.
 type Reservation struct {
-	budget         *Budget
-	remainingBytes uint64 // Guarded by budget.mutex.
+	budget   *Budget
+	isInsert bool
+	// budget.mutex guards the fields below. The inodes stay claimed until the release.
+	remainingBytes, inodeCount uint64
+	writtenBytes, refusedBytes uint64
 }
 
 // consumeBytes ends the claim on byteCount written bytes, because the file system counts them from now on.
 func (r *Reservation) consumeBytes(byteCount uint64) {
 	r.budget.mutex.Lock()
 	defer r.budget.mutex.Unlock()
+	r.writtenBytes += byteCount
 	byteCount = min(byteCount, r.remainingBytes)
 	r.remainingBytes -= byteCount
 	r.budget.reservedBytes -= byteCount
 }
 
-// Release ends the claim on the bytes that were not written.
-func (r *Reservation) Release() { r.consumeBytes(math.MaxUint64) }
+// ensureBytes precedes a write of byteCount. The first size is only an estimate, so the write can need a further claim.
+func (r *Reservation) ensureBytes(byteCount uint64) error {
+	r.budget.mutex.Lock()
+	missingBytes := byteCount - min(byteCount, r.remainingBytes)
+	r.budget.mutex.Unlock()
+	if missingBytes == 0 {
+		return nil
+	}
+	err := r.extend(missingBytes, 0)
+	if err != nil {
+		r.budget.mutex.Lock()
+		defer r.budget.mutex.Unlock()
+		r.refusedBytes = r.writtenBytes + byteCount
+	}
+	return err
+}
+
+// GetRefusedBytes returns the total size that a refused write would have reached, or 0 if none was refused.
+func (r *Reservation) GetRefusedBytes() uint64 {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	return r.refusedBytes
+}
+
+// Release ends the claim on the inodes, and on the bytes that were not written.
+func (r *Reservation) Release() {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	r.budget.reservedBytes -= r.remainingBytes
+	r.budget.reservedInodes -= r.inodeCount
+	r.remainingBytes, r.inodeCount = 0, 0
+}
 
 // reservedFile is a file whose writes consume a reservation.
 type reservedFile struct {
@@ -96,12 +133,15 @@ type reservedFile struct {
 	reservation *Reservation
 }
 
-// WrapFile returns file with writes that consume r.
+// WrapFile returns file with writes that consume r, and that fail if they exceed both r and the free space.
 func (r *Reservation) WrapFile(file vfs.File) vfs.File {
 	return reservedFile{File: file, reservation: r}
 }
 
 func (f reservedFile) Write(data []byte) (int, error) {
+	if err := f.reservation.ensureBytes(uint64(len(data))); err != nil {
+		return 0, err
+	}
 	writtenBytes, err := f.File.Write(data)
 	f.reservation.consumeBytes(uint64(writtenBytes))
 	return writtenBytes, err
@@ -133,23 +173,34 @@ func (f budgetedFile) Write(data []byte) (int, error) {
 	return f.File.Write(data)
 }
 
-func (b *Budget) reserveFreeSpace(sizeBytes uint64, isInsert bool) (*Reservation, error) {
+// claimFreeSpace adds sizeBytes and inodeCount to r.
+func (r *Reservation) claimFreeSpace(sizeBytes, inodeCount uint64) error {
+	b := r.budget
 	usage, err := b.fs.GetDiskUsage(b.directory)
+	var inodes InodeUsage
+	if err == nil && inodeCount > 0 {
+		inodes, err = b.getInodeUsage()
+	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	keptBytes := min(journalReserveBytes, usage.TotalBytes/reserveDivisor)
-	if isInsert {
+	if r.isInsert {
 		keptBytes = GetReservedBytes(usage.TotalBytes)
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if keptBytes += b.reservedBytes; usage.AvailBytes < keptBytes || usage.AvailBytes-keptBytes < sizeBytes {
-		return nil, errcode.New(errcode.TooFewLiveReplicas, "the disk of node %s is full: %d bytes are free, %d are reserved and %d are needed",
+		return errcode.New(errcode.TooFewLiveReplicas, "the disk of node %s is full: %d bytes are free, %d are reserved and %d are needed",
 			b.nodeName, usage.AvailBytes, keptBytes, sizeBytes)
 	}
-	b.reservedBytes += sizeBytes
-	return &Reservation{budget: b, remainingBytes: sizeBytes}, nil
+	if keptCount := inodes.getKeptCount(r.isInsert) + b.reservedInodes; inodes.TotalCount > 0 && inodes.FreeCount < keptCount+inodeCount {
+		return errcode.New(errcode.TooFewLiveReplicas, "the disk of node %s is full: %d inodes are free, %d are reserved and %d are needed",
+			b.nodeName, inodes.FreeCount, keptCount, inodeCount)
+	}
+	b.reservedBytes, r.remainingBytes = b.reservedBytes+sizeBytes, r.remainingBytes+sizeBytes
+	b.reservedInodes, r.inodeCount = b.reservedInodes+inodeCount, r.inodeCount+inodeCount
+	return nil
 }
 
 // AcquireStageSlot waits until fewer than maxStageCount inserts use the disk.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
@@ -36,6 +37,51 @@ func TestWrittenBytesAreNotAlsoReserved(t *testing.T) {
 	reservation.Release()
 	if budget.reservedBytes != 0 {
 		t.Errorf("%d bytes are reserved after the release", budget.reservedBytes)
+	}
+}
+
+// A merge reserves the size of its sources, and an added default makes its result larger.
+func TestWriteBeyondReservationLeavesJournalReserve(t *testing.T) {
+	const totalBytes, sourceBytes, spareBytes = 100 << 30, 1000, 500
+	filesystem := vfs.NewMem()
+	filesystem.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: journalReserveBytes + sourceBytes + spareBytes, TotalBytes: totalBytes})
+	budget := New(filesystem, "", "node", 0)
+	reservation, err := budget.Reserve(sourceBytes, false)
+	require.NoError(t, err)
+	file, err := filesystem.Create("merged", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = reservation.WrapFile(file).Write(make([]byte, sourceBytes+spareBytes))
+	require.NoError(t, err)
+	filesystem.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: journalReserveBytes, TotalBytes: totalBytes})
+	if writtenBytes, err := reservation.WrapFile(file).Write([]byte{0}); writtenBytes != 0 || !errcode.Is(err, errcode.TooFewLiveReplicas) {
+		t.Errorf("%d written bytes and error %v, expected a refusal", writtenBytes, err)
+	}
+	if reservation.Release(); reservation.GetRefusedBytes() != sourceBytes+spareBytes+1 || budget.reservedBytes != 0 {
+		t.Errorf("refusal at %d bytes and %d reserved bytes, expected %d and 0", reservation.GetRefusedBytes(), budget.reservedBytes, sourceBytes+spareBytes+1)
+	}
+}
+
+func TestInodesAreKeptInTwoTiers(t *testing.T) {
+	filesystem := vfs.NewMem()
+	filesystem.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 40, TotalBytes: 1 << 40})
+	for _, test := range []struct {
+		usage         InodeUsage
+		isInsert      bool
+		expectedCount int
+	}{
+		{InodeUsage{610, 3000}, true, 10}, {InodeUsage{610, 3000}, false, 310}, {InodeUsage{16390, 1 << 30}, true, 6}, {InodeUsage{4100, 1 << 30}, false, 4},
+	} {
+		budget := New(filesystem, "", "node", 0)
+		budget.GetInodeUsage = func(string) (InodeUsage, error) { return test.usage, nil }
+		for range 2 {
+			reservation, err := budget.ReserveFiles(0, test.expectedCount, test.isInsert)
+			require.NoError(t, err)
+			if _, err := budget.Reserve(0, test.isInsert); !errcode.Is(err, errcode.TooFewLiveReplicas) {
+				t.Errorf("%+v: a further file has the error %v, expected a refusal", test, err)
+			}
+			reservation.Release()
+		}
 	}
 }
 

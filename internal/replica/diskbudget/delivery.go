@@ -5,14 +5,14 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 // This file has the space for the deliveries of the insert queue. Reads of their table wait for them, and they free the space
 // of the queue, so they must work on disks that refuse inserts.
 
-// ReserveForDelivery is Reserve for delivered parts. They stay, so they leave merges half of their tier.
-func (b *Budget) ReserveForDelivery(sizeBytes uint64) (*Reservation, error) {
+// ReserveForDelivery is ReserveFiles for delivered parts. They stay, so they leave merges half of their tier.
+func (b *Budget) ReserveForDelivery(sizeBytes uint64, fileCount int) (*Reservation, error) {
 	usage, err := b.fs.GetDiskUsage(b.directory)
 	if err != nil {
 		return nil, err
 	}
 	keptBytes := min(mergeReserveBytes, usage.TotalBytes/reserveDivisor) / 2
-	reservation, err := b.Reserve(sizeBytes+keptBytes, false)
+	reservation, err := b.ReserveFiles(sizeBytes+keptBytes, fileCount, false)
 	if err == nil {
 		reservation.consumeBytes(keptBytes)
 	}

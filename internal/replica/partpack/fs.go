@@ -44,8 +44,17 @@ type Config struct {
 	Cache     *part.Cache // Keeps packs open. It must read the same files as the FS.
 	// SyncDirectory makes the names in Directory durable.
 	SyncDirectory func() error
-	// CreateTemporaryPath returns an unused path outside Directory, whose file the next start deletes.
+	// CreateTemporaryPath returns an unused path outside Directory. The file system repeats a failed deletion of its file.
 	CreateTemporaryPath func() string
+	// The functions below run under the mutex of a pack, so they must not use the FS.
+
+	// ScheduleCompaction reports that Compact has work.
+	ScheduleCompaction func()
+	// DetachPack moves an unreadable pack out of Directory. ReportLostParts follows once its parts are absent.
+	DetachPack      func(path string, cause error) error
+	ReportLostParts func()
+	// CheckFreeSpace refuses the files that a Link would unpack.
+	CheckFreeSpace func(sizeBytes uint64, fileCount int) error
 }
 
 type pack struct {
@@ -56,6 +65,10 @@ type pack struct {
 	reader *part.File // Of path.
 	memberTable
 	removedAt time.Time // Of the first removed member that the file still has, or zero.
+	// hasUnsyncedCopy says that an ordinary file has replaced a member, and that no sync of the directory has followed.
+	// A crash must not keep the loss of that member without the file.
+	hasUnsyncedCopy bool
+	hasFailedRead   bool // The last attempt to copy the members has found the file unreadable.
 }
 
 // New returns filesystem with the packs of config.Directory. It performs no I/O.
@@ -208,22 +221,27 @@ func (f *FS) Rename(oldPath, newPath string) error {
 	if err := f.FS.Rename(oldPath, newPath); err != nil {
 		return err
 	}
-	// The removal can delete the pack, which no crash may keep without the new file.
-	if err := f.config.SyncDirectory(); err != nil {
-		return err
-	}
-	return f.removeMember(p, replaced)
+	p.hasUnsyncedCopy = true
+	_ = f.removeMember(p, replaced) // The rename has succeeded, and Compact deletes a pack that remains.
+	return nil
 }
 
 // Link implements vfs.FS, for a newPath outside the directory.
 func (f *FS) Link(oldPath, newPath string) error {
-	if err := f.Unpack(oldPath); err != nil {
-		return err
+	if p, m := f.lockMember(f.parsePath(oldPath), nil); m != nil {
+		last := p.members[len(p.members)-1]
+		err := f.config.CheckFreeSpace(uint64(last.offset+last.sizeBytes), p.liveCount)
+		if err == nil {
+			err = f.discardIfUnreadable(p, f.unpack(p))
+		}
+		if p.mutex.Unlock(); err != nil {
+			return err
+		}
 	}
 	return f.FS.Link(oldPath, newPath)
 }
 
-// List shows the parts of each pack in its place, and a damaged or unfinished pack as itself. It takes account of
+// List shows the parts of each pack in its place, and a damaged, unreadable or unfinished pack as itself. It takes account of
 // the packs that something else has added or deleted. An ordinary file hides the part of a new pack that has its name.
 func (f *FS) List(directory string) ([]string, error) {
 	if directory != f.config.Directory {
@@ -266,7 +284,8 @@ func (f *FS) List(directory string) ([]string, error) {
 	}
 	for _, name := range newPacks {
 		loadedNames, err := f.load(name, isOrdinary)
-		if errors.Is(err, part.ErrCorrupt) {
+		// A damaged staged pack is deleted, which a transient error must not cause.
+		if errors.Is(err, part.ErrCorrupt) || isUnreadable(err) && name.index != 0 {
 			loadedNames = []string{name.format()}
 		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
@@ -282,7 +301,7 @@ func (f *FS) List(directory string) ([]string, error) {
 func (f *FS) forgetIfDeleted(p *pack) (isDeleted bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if _, err := f.FS.Stat(p.path); p.liveCount > 0 && errors.Is(err, fs.ErrNotExist) {
+	if p.liveCount > 0 && f.isAbsent(p) {
 		f.forgetPack(p)
 		return true
 	}
@@ -296,7 +315,7 @@ func (f *FS) load(name packName, isOrdinary map[string]bool) (names []string, er
 		return nil, nil
 	}
 	defer p.mutex.Unlock()
-	entries, err := f.readStoredContents(p)
+	entries, err := f.readStoredContents(p.path, name, name.index == 0)
 	if err != nil {
 		f.forgetPack(p)
 		return nil, err
@@ -314,28 +333,28 @@ func (f *FS) load(name packName, isOrdinary map[string]bool) (names []string, er
 	return p.listNames(), nil
 }
 
-// readStoredContents also syncs a staged pack, whose writer can have died before it did. One that it has not finished is corrupt.
-func (f *FS) readStoredContents(p *pack) (entries []Entry, err error) {
-	file, err := f.FS.Open(p.path)
+// readStoredContents syncs a pack that mayBeUnfinished, whose writer can have died before it did. One that it has not finished is corrupt.
+func (f *FS) readStoredContents(path string, name packName, mayBeUnfinished bool) (entries []Entry, err error) {
+	file, err := f.FS.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, classifyReadError(err)
 	}
 	info, err := file.Stat()
 	if err == nil {
 		entries, err = ReadContents(file, info.Size())
 	}
-	if slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Staged.Ticket != p.name.ticket }) {
-		err = part.NewCorruptionError(p.path, "the pack has a part of another ticket than its name")
+	if slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Staged.Ticket != name.ticket }) {
+		err = part.NewCorruptionError(path, "the pack has a part of another ticket than its name")
 	}
-	if err == nil && p.name.index == 0 {
+	if err == nil && mayBeUnfinished {
 		if last := entries[len(entries)-1]; last.Offset+last.SizeBytes > info.Size() {
-			err = part.NewCorruptionError(p.path, "the pack has %d bytes, expected %d", info.Size(), last.Offset+last.SizeBytes)
+			err = part.NewCorruptionError(path, "the pack has %d bytes, expected %d", info.Size(), last.Offset+last.SizeBytes)
 		} else {
 			err = file.Sync()
 		}
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
-		return nil, &fs.PathError{Op: "read", Path: p.path, Err: err}
+		return nil, &fs.PathError{Op: "read", Path: path, Err: classifyReadError(err)}
 	}
 	return entries, nil
 }

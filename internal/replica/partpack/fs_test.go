@@ -46,6 +46,8 @@ func openFixture(t *testing.T, base vfs.FS) *fixture {
 		Directory: "/parts", Cache: part.NewCache(base, part.CacheOptions{}),
 		SyncDirectory:       func() error { return durable.SyncDirectory(base, "/parts") },
 		CreateTemporaryPath: func() string { return fmt.Sprint("/tmp/", temporaryCount.Add(1)) },
+		ScheduleCompaction:  func() {}, ReportLostParts: func() {}, CheckFreeSpace: func(uint64, int) error { return nil },
+		DetachPack: func(path string, _ error) error { return base.Rename(path, "/other/"+base.PathBase(path)) },
 	})}
 	for _, partition := range []string{"a", "b", "c"} {
 		f.staged = append(f.staged, inventory.StagedFile{Ticket: manifest.Ticket{Epoch: 0x1f, Sequence: 17}, Partition: partition, RowCount: 2, AttemptIDSum: 0xabc})

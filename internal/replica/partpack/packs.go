@@ -40,7 +40,7 @@ func (f *FS) lockNewPack(name packName) (p *pack, isNew bool) {
 // addMembers shows entries in the states of getState.
 func (f *FS) addMembers(p *pack, entries []Entry, getState func(index int) memberState) {
 	if p.memberTable = newMemberTable(entries, getState); p.liveCount < len(entries) {
-		p.removedAt = time.Now()
+		f.scheduleCompaction(p)
 	}
 	if p.name.index == 0 {
 		f.indexPack(packKey{ticket: p.name.ticket}, p)
@@ -72,8 +72,12 @@ func (f *FS) forgetPack(p *pack) {
 // deletePack leaves a pack that it fails to delete to Compact.
 func (f *FS) deletePack(p *pack) error {
 	p.memberTable = memberTable{}
-	if err := f.FS.Remove(p.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		p.removedAt = time.Now()
+	err := f.syncCopies(p)
+	if err == nil {
+		err = f.FS.Remove(p.path)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		f.scheduleCompaction(p)
 		return err
 	}
 	f.forgetPack(p)
@@ -85,10 +89,24 @@ func (f *FS) removeMember(p *pack, m *member) error {
 	if p.liveCount--; p.liveCount == 0 {
 		return f.deletePack(p)
 	}
+	f.scheduleCompaction(p)
+	return nil
+}
+
+func (f *FS) scheduleCompaction(p *pack) {
 	if p.removedAt.IsZero() {
 		p.removedAt = time.Now()
+		f.config.ScheduleCompaction()
 	}
-	return nil
+}
+
+// syncCopies precedes each change of the file of p. See pack.hasUnsyncedCopy.
+func (f *FS) syncCopies(p *pack) (err error) {
+	if p.hasUnsyncedCopy {
+		err = f.config.SyncDirectory()
+		p.hasUnsyncedCopy = err != nil
+	}
+	return err
 }
 
 // Writer creates the staged pack of one ticket.
@@ -203,37 +221,60 @@ func (f *FS) Unpack(path string) error {
 		return nil
 	}
 	defer p.mutex.Unlock()
-	source, err := f.FS.Open(p.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return f.deletePack(p)
-	} else if err != nil {
-		return err
-	}
+	return f.unpack(p)
+}
+
+// unpack leaves each part either packed or in an ordinary file after a failure, and never both.
+func (f *FS) unpack(p *pack) error {
 	members := p.listLiveMembers()
-	temporaryPaths := make([]string, len(members))
-	errs := wait.RunAll(maxParallelSyncs, len(members), func(index int) error {
-		data, err := members[index].read(source)
-		if err == nil {
-			temporaryPaths[index], err = f.writeTemporaryFile(data)
-		}
-		return err
-	})
-	err = errors.Join(cmp.Or(errs...), source.Close())
-	var createdPaths []string
-	for index := 0; index < len(members) && err == nil; index++ {
-		createdPaths = append(createdPaths, f.prefix+p.getName(members[index]).format())
-		err = f.FS.Rename(temporaryPaths[index], createdPaths[index])
+	temporaryPaths, err := f.copyMembers(p.path, members)
+	if errors.Is(err, fs.ErrNotExist) && f.isAbsent(p) {
+		return f.deletePack(p)
 	}
-	if err == nil {
-		err = f.config.SyncDirectory()
+	for index, path := range temporaryPaths {
+		if err == nil {
+			err = f.FS.Rename(path, f.prefix+p.getName(members[index]).format())
+		}
+		if err != nil {
+			_ = f.FS.Remove(path) // See Config.CreateTemporaryPath.
+			continue
+		}
+		p.hasUnsyncedCopy = true
+		err = f.removeMember(p, members[index])
 	}
 	if err != nil {
-		for _, path := range slices.DeleteFunc(append(createdPaths, temporaryPaths...), func(path string) bool { return path == "" }) {
-			_ = f.FS.Remove(path) // A copy that remains has the bytes of its part.
-		}
 		return fmt.Errorf("unpack %s: %w", p.path, err)
 	}
-	return errors.Join(f.deletePack(p), f.config.SyncDirectory())
+	return f.config.SyncDirectory()
+}
+
+func (f *FS) isAbsent(p *pack) bool {
+	_, err := f.FS.Stat(p.path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// copyMembers returns the path of a synced temporary file for each of members, which are in the pack at path. After an error it returns none.
+func (f *FS) copyMembers(path string, members []*member) (temporaryPaths []string, _ error) {
+	source, err := f.FS.Open(path)
+	if err != nil {
+		return nil, classifyReadError(err)
+	}
+	temporaryPaths = make([]string, len(members))
+	errs := wait.RunAll(maxParallelSyncs, len(members), func(index int) error {
+		data, err := members[index].read(source)
+		if err != nil {
+			return classifyReadError(err)
+		}
+		temporaryPaths[index], err = f.writeTemporaryFile(data)
+		return err
+	})
+	if err = errors.Join(cmp.Or(errs...), source.Close()); err == nil {
+		return temporaryPaths, nil
+	}
+	for _, temporaryPath := range slices.DeleteFunc(temporaryPaths, func(temporaryPath string) bool { return temporaryPath == "" }) {
+		_ = f.FS.Remove(temporaryPath) // See Config.CreateTemporaryPath.
+	}
+	return nil, err
 }
 
 // writeTemporaryFile returns the path of a new, synced file with data.
@@ -257,7 +298,7 @@ func (f *FS) Compact(ctx context.Context, removedThrough time.Time) (firstRemain
 	for _, p := range f.listPacks() {
 		p.mutex.Lock()
 		if !p.removedAt.IsZero() && !p.removedAt.After(removedThrough) && ctx.Err() == nil {
-			err, hasChanged = errors.Join(err, f.rewritePack(p)), true
+			err, hasChanged = errors.Join(err, f.discardIfUnreadable(p, f.rewritePack(p))), true
 		}
 		if !p.removedAt.IsZero() && (firstRemaining.IsZero() || p.removedAt.Before(firstRemaining)) {
 			firstRemaining = p.removedAt
@@ -273,13 +314,14 @@ func (f *FS) Compact(ctx context.Context, removedThrough time.Time) (firstRemain
 // rewritePack replaces the file by one with only the live members. A truncated one is padded with zeros, and stays corrupt.
 func (f *FS) rewritePack(p *pack) error {
 	members := p.listLiveMembers()
-	source, err := f.FS.Open(p.path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	} else if err != nil {
+	if len(members) == 0 {
 		return f.deletePack(p)
-	} else if len(members) == 0 {
-		return errors.Join(source.Close(), f.deletePack(p))
+	}
+	source, err := f.FS.Open(p.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return f.deletePack(p)
+	} else if err != nil {
+		return classifyReadError(err)
 	}
 	entries := make([]Entry, len(members))
 	for index, m := range members {
@@ -292,7 +334,7 @@ func (f *FS) rewritePack(p *pack) error {
 		content = append(content, data[:cap(data)]...)
 	}
 	var path string
-	if err = errors.Join(err, source.Close()); err == nil {
+	if err = errors.Join(classifyReadError(err), source.Close(), f.syncCopies(p)); err == nil {
 		path, err = f.writeTemporaryFile(content)
 	}
 	if err != nil {

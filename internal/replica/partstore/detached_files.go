@@ -1,7 +1,6 @@
 package partstore
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -39,13 +38,43 @@ func trimSalvagePrefix(name string) string {
 }
 
 // Detach moves a file that this replica must not serve to where only an operator removes it.
+// If it is in a pack that is unreadable, the whole pack is moved as broken.
 func (s *Store) Detach(path, name, reason string) error {
+	if err := s.packs.UnpackOrDiscard(path); err != nil {
+		return err
+	}
+	return s.moveToDetached(path, name, reason)
+}
+
+func (s *Store) detachPack(path string, cause error) error {
+	s.Logger.Error("a pack is lost on this replica", "path", path, "error", cause)
+	return s.moveToDetached(path, s.FS.PathBase(path), ReasonBroken)
+}
+
+// ExpandBrokenPack replaces a pack of the detached directory by a broken file for each of its parts, if it is readable again.
+// It does nothing for any other name.
+func (s *Store) ExpandBrokenPack(name string) error {
+	formerName, isBroken := strings.CutPrefix(name, ReasonBroken+"_")
+	if !isBroken {
+		return nil
+	}
+	// A second file of one name has a timestamp.
+	return s.packs.ExpandDetached(s.GetPath(DetachedDirectory, name), strings.TrimRight(formerName, ".0123456789"),
+		func(partName string) string { return s.GetPath(DetachedDirectory, ReasonBroken+"_"+partName) },
+		func() error { return durable.SyncDirectory(s.FS, s.GetPath(DetachedDirectory)) })
+}
+
+// moveToDetached takes a path that is no packed part, so it needs the mutex of no pack.
+func (s *Store) moveToDetached(path, name, reason string) error {
 	target := s.GetPath(DetachedDirectory, reason+"_"+name)
 	if _, err := s.FS.Stat(target); err == nil {
 		target = fmt.Sprintf("%s.%d", target, time.Now().UnixNano())
 	}
 	// An operator can have deleted the directory together with its files.
-	err := cmp.Or(durable.CreateDirectory(s.FS, s.GetPath(DetachedDirectory)), s.FS.Rename(path, target))
+	err := durable.CreateDirectory(s.FS, s.GetPath(DetachedDirectory))
+	if err == nil {
+		err = s.FS.Rename(path, target)
+	}
 	if err == nil {
 		s.Logger.Warn("a part file was detached", "reason", reason, "path", target)
 		err = durable.SyncDirectory(s.FS, s.GetPath(DetachedDirectory))
@@ -92,11 +121,15 @@ func (s *Store) KeepAbandonedColumns(table *schema.Table, sources ...*part.File)
 	return nil
 }
 
-// PrepareDetach ends the use of name in the parts directory, without a disk call. detach then moves it, and logs a failure.
+// PrepareDetach ends the use of name in the parts directory, without a disk call. detach then moves it, or has that repeated.
 func (s *Store) PrepareDetach(name, reason string) (detach func()) {
 	handle := s.takeHandle(name)
 	return func() {
 		s.closeHandles(handle)
-		s.LogFailure("detach a part", s.Detach(s.GetPartPath(name), name, reason))
+		s.renameMutex.Lock()
+		defer s.renameMutex.Unlock()
+		path := s.GetPartPath(name)
+		move := func() error { return s.Detach(path, name, reason) }
+		s.recordCleanup(path, move(), move)
 	}
 }

@@ -44,10 +44,27 @@ func (r *Receiver) ReceiveStaged(source io.Reader, files []inventory.StagedFile,
 	return r.Finish(err)
 }
 
+// countPackedParts returns how many of the parts of one ticket go into a pack.
+func (s *Store) countPackedParts(parts []manifest.NewPart) (partCount int) {
+	for _, newPart := range parts {
+		if newPart.SizeBytes <= partpack.MaxPartBytes {
+			partCount++
+		}
+	}
+	if partCount < cmp.Or(s.MinPackedParts, defaultMinPackedParts) || s.FormatVersion.Get() < clusterformat.Version4 {
+		return 0
+	}
+	return partCount
+}
+
+// CountCreatedFiles returns the number of files that ReceiveStaged creates for parts.
+func (s *Store) CountCreatedFiles(parts []manifest.NewPart) int {
+	return len(parts) - max(s.countPackedParts(parts)-1, 0)
+}
+
 // createPack returns nil if files are not to be packed.
 func (s *Store) createPack(files []inventory.StagedFile, parts []manifest.NewPart, reservation *diskbudget.Reservation) (*partpack.Writer, error) {
-	minPackedParts := cmp.Or(s.MinPackedParts, defaultMinPackedParts)
-	if len(files) < minPackedParts || s.FormatVersion.Get() < clusterformat.Version4 {
+	if s.countPackedParts(parts) == 0 {
 		return nil, nil
 	}
 	entries, sizeBytes := make([]partpack.Entry, 0, len(files)), uint64(0)
@@ -56,9 +73,6 @@ func (s *Store) createPack(files []inventory.StagedFile, parts []manifest.NewPar
 			entries = append(entries, partpack.Entry{Staged: files[index], SizeBytes: int64(newPart.SizeBytes)})
 			sizeBytes += newPart.SizeBytes
 		}
-	}
-	if len(entries) < minPackedParts {
-		return nil, nil
 	}
 	return s.packs.CreatePack(files[0].Ticket, entries, func(path string) (vfs.File, error) {
 		return s.CreateFile(path, sizeBytes, writecache.Uncached, reservation)
@@ -88,14 +102,27 @@ func (s *Store) CompactPacks(ctx context.Context) error {
 	return err
 }
 
+// RepairPacks verifies the table of contents of each pack, and rewrites the damaged ones after a call of report.
+func (s *Store) RepairPacks(ctx context.Context, throttle func() error, report func(path string, cause error)) error {
+	return s.packs.RepairContents(ctx, throttle, report)
+}
+
+func (s *Store) checkFreeSpace(sizeBytes uint64, fileCount int) error {
+	reservation, err := s.Budget.ReserveFiles(sizeBytes, fileCount, false)
+	if err == nil {
+		reservation.Release()
+	}
+	return err
+}
+
 // compactDuePacks returns a channel that receives when it has to run again, or nil.
-func (s *Store) compactDuePacks(ctx context.Context) <-chan time.Time {
+func (s *Store) compactDuePacks(ctx context.Context) (<-chan time.Time, error) {
 	firstRemaining, err := s.packs.Compact(ctx, time.Now().Add(-compactionDelay))
 	if ctx.Err() == nil {
 		s.LogFailure("compact a pack", err)
 	}
 	if firstRemaining.IsZero() {
-		return nil
+		return nil, nil
 	}
-	return time.After(cmp.Or(max(time.Until(firstRemaining.Add(compactionDelay)), 0), compactionDelay) + time.Second)
+	return time.After(cmp.Or(max(time.Until(firstRemaining.Add(compactionDelay)), 0), compactionDelay) + time.Second), err
 }

@@ -1,6 +1,7 @@
 package partstore
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -228,19 +229,36 @@ func (s *Store) RetireFiles(names []string) {
 func (s *Store) Activate(activation inventory.Activation) error {
 	s.renameMutex.Lock()
 	defer s.renameMutex.Unlock()
-	s.mutex.Lock()
-	s.cancelRemovalLocked(s.parts[activation.File])
-	s.mutex.Unlock()
+	// Only a rename replaces an earlier file of that name. Beside a packed part it would stay, without an owner.
+	isReplacement := s.IsRetired(activation.File)
+	if isReplacement {
+		activation.IsTicketLogged = false
+	}
 	// A packed part gets its handle now, and not under the group's mutex from the next snapshot.
-	return s.packs.Activate(activation, func() *partpack.Hint {
+	err := s.packs.Activate(activation, func() *partpack.Hint {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		return &s.openPartLocked(activation.File).packHint
 	})
+	if err == nil && isReplacement {
+		s.reclaimName(activation.File)
+	}
+	return err
 }
 
-// IsRetired reports whether file waits for its deletion.
+// reclaimName cancels the deletion or the move of file, which is in use again. The caller holds renameMutex.
+func (s *Store) reclaimName(file inventory.File) {
+	s.cleanups.cancel(s.GetPartPath(file.FileName()))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.cancelRemovalLocked(s.parts[file])
+}
+
+// IsRetired reports whether file waits for its deletion, or for the repeat of its move to the detached directory.
 func (s *Store) IsRetired(file inventory.File) bool {
+	if !s.cleanups.isEmpty() && s.cleanups.find(s.GetPartPath(file.FileName())) != nil {
+		return true
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	entry := s.parts[file]
@@ -258,19 +276,28 @@ func (s *Store) PinRetained() (files []inventory.File) {
 	return files
 }
 
-// RunRemovals deletes the retired files that have no references.
+// RunRemovals deletes the retired files that have no references, compacts the packs, and repeats the cleanups that have failed.
 func (s *Store) RunRemovals(ctx context.Context) {
-	for compactionDue := s.compactDuePacks(ctx); ; {
+	var retryDue <-chan time.Time
+	var retryError error
+	for compactionDue, compactionError := s.compactDuePacks(ctx); ; {
+		if retryDue == nil && (retryError != nil || !s.cleanups.isEmpty()) {
+			retryDue = time.After(cleanupRetryDelay)
+		}
 		select {
 		case <-s.removalWakeup:
 			if s.removeRetiredFiles(ctx); compactionDue == nil {
 				compactionDue = time.After(compactionDelay)
 			}
+			continue
 		case <-compactionDue:
-			compactionDue = s.compactDuePacks(ctx)
+			compactionDue, compactionError = s.compactDuePacks(ctx)
+		case <-retryDue:
+			retryDue, retryError = nil, s.RetryCleanups()
 		case <-ctx.Done():
 			return
 		}
+		s.OnCleanup(cmp.Or(retryError, compactionError))
 	}
 }
 
@@ -321,9 +348,14 @@ func (s *Store) removeRetiredName(name string) {
 	})
 }
 
+// moveToTemporaryPath returns "" unless it has moved the file.
 func (s *Store) moveToTemporaryPath(name string) (path string) {
 	path = s.CreateTemporaryPath()
-	s.LogFailure("remove a part", s.FS.Rename(s.GetPartPath(name), path))
+	if err := s.FS.Rename(s.GetPartPath(name), path); err != nil {
+		// A rename can need a new block of the directory, and an unlink does not.
+		s.recordRemoval(s.GetPartPath(name), s.FS.Remove(s.GetPartPath(name)))
+		return ""
+	}
 	return path
 }
 
@@ -353,21 +385,25 @@ func (s *Store) moveRetiredPart(entry *referencedPart) (path string) {
 
 // InstallFile renames temporaryPath to name in the parts directory. An existing file of that name has the same
 // rows, and is kept instead if queries can have it open. One without a handle can be corrupt, after a failed detach.
+// After an error, both files still have their owners.
 func (s *Store) InstallFile(temporaryPath, name string) error {
 	s.renameMutex.Lock()
 	_, statError := s.FS.Stat(s.GetPartPath(name))
 	file, _ := inventory.ParseFileName(name)
 	s.mutex.Lock()
-	s.cancelRemovalLocked(s.parts[file])
 	isKept := statError == nil && s.parts[file] != nil && s.parts[file].handle != nil
 	s.mutex.Unlock()
 	if isKept {
+		s.reclaimName(file)
 		s.renameMutex.Unlock()
 		s.LogFailure("remove a temporary file", s.FS.Remove(temporaryPath))
 		return nil
 	}
 	defer s.renameMutex.Unlock()
-	// A handle that is created until the rename can read the earlier file, so it must not outlive that.
-	defer func() { s.closeHandles(s.takeHandle(name)) }()
-	return s.FS.Rename(temporaryPath, s.GetPartPath(name))
+	if err := s.FS.Rename(temporaryPath, s.GetPartPath(name)); err != nil {
+		return err
+	}
+	s.reclaimName(file)
+	s.closeHandles(s.takeHandle(name)) // A handle that was created until the rename can read the earlier file.
+	return nil
 }

@@ -112,7 +112,7 @@ func (s *Store) removeStagingMarkers(ctx context.Context) {
 		s.LogFailure("list the staged files", err)
 		for ticket, path := range remaining {
 			if err == nil && !usedTickets[ticket] {
-				s.LogFailure("remove a staging marker", s.FS.Remove(path))
+				s.recordRemoval(path, s.FS.Remove(path))
 				delete(remaining, ticket)
 			}
 		}
@@ -143,7 +143,9 @@ func (s *Store) findDurableTickets() (map[manifest.Ticket]bool, error) {
 func (s *Store) removeStagedFiles(ticket manifest.Ticket, files []inventory.StagedFile) error {
 	return s.runWithStagingMarker(stagingMarker{ticket, len(files)}, func() (err error) {
 		for _, staged := range files {
-			if removeError := s.FS.Remove(s.GetPartPath(staged.FileName())); !errors.Is(removeError, fs.ErrNotExist) {
+			path := s.GetPartPath(staged.FileName())
+			if removeError := s.FS.Remove(path); !errors.Is(removeError, fs.ErrNotExist) {
+				s.recordRemoval(path, removeError)
 				err = errors.Join(err, removeError)
 			}
 		}
@@ -191,6 +193,13 @@ func (s *Store) DiscardDamagedStagedFiles(ctx context.Context, mayHaveLostRows b
 // Stage durably writes files, which are all those of ticket, through receiveFiles. After a failure it removes them.
 func (s *Store) Stage(ticket manifest.Ticket, files []inventory.StagedFile, receiveFiles func() error) error {
 	defer s.lockTicket(ticket)()
+	if !s.cleanups.isEmpty() { // An earlier transfer of ticket can have left files with these names.
+		s.renameMutex.Lock()
+		for _, staged := range files {
+			s.cleanups.cancel(s.GetPartPath(staged.FileName()))
+		}
+		s.renameMutex.Unlock()
+	}
 	err := s.runWithStagingMarker(stagingMarker{ticket, len(files)}, receiveFiles)
 	if err != nil {
 		s.LogFailure("remove the files of a failed transfer", s.removeStagedFiles(ticket, files))

@@ -44,7 +44,7 @@ func deleteTicketPartly(t *testing.T, markerError error) (names []string, remain
 	files := []inventory.StagedFile{{Partition: "deleted", RowCount: 1}, {Partition: "remaining", RowCount: 1}}
 	memory := vfs.NewMem()
 	s := New(Config{Logger: slog.New(slog.DiscardHandler), FS: errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpRename && strings.Contains(operation.Path, "remaining") {
+		if (operation.Kind == errorfs.OpRename || operation.Kind == errorfs.OpRemove) && strings.Contains(operation.Path, "remaining") {
 			return syscall.EIO
 		}
 		if operation.Kind == errorfs.OpCreate {

@@ -21,6 +21,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/durable"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
@@ -49,7 +50,12 @@ type Config struct {
 	Logger     *slog.Logger
 	Directory  string
 	// OnFatalError must stop the process. It reports a failed sync of the parts directory.
-	OnFatalError   func(error)
+	OnFatalError func(error)
+	// OnCleanup gets the result of each round of repeated moves and deletions, and nil once none is left.
+	OnCleanup func(error)
+	// OnLostParts reports that a pack was detached with parts that can be in use. It must not block.
+	OnLostParts    func()
+	Budget         *diskbudget.Budget
 	FormatVersion  clusterformat.Source
 	MinPackedParts int // If not 0, it replaces defaultMinPackedParts.
 }
@@ -66,20 +72,22 @@ type Store struct {
 
 	temporaryCount atomic.Uint64
 	recycled       recycledFiles
+	cleanups       failedCleanups
 	fileReferences
 }
 
 // New returns a store without any I/O. Open also prepares its directories.
 func New(config Config) *Store {
 	s := &Store{
-		Config: config,
+		Config: config, cleanups: failedCleanups{byPath: map[string]*cleanup{}},
 		fileReferences: fileReferences{
 			parts: map[inventory.File]*referencedPart{}, partitions: map[string]*PartitionVersion{},
 			retained: map[*referencedPart]bool{}, retiredNames: map[string]bool{}, removalWakeup: make(chan struct{}, 1),
 		},
 	}
-	s.packs = partpack.New(config.FS, partpack.Config{
+	s.packs = partpack.New(temporaryFS{FS: config.FS, store: s}, partpack.Config{
 		Directory: s.GetPath(PartsDirectory), Cache: s.Cache, SyncDirectory: s.SyncParts, CreateTemporaryPath: s.CreateTemporaryPath,
+		ScheduleCompaction: func() { wait.Wake(s.removalWakeup) }, DetachPack: s.detachPack, ReportLostParts: s.OnLostParts, CheckFreeSpace: s.checkFreeSpace,
 	})
 	s.FS = s.packs
 	return s
@@ -113,16 +121,16 @@ func Open(config Config, disk *replication.Disk) (*Store, error) {
 			s.Logger.Warn("a staged pack is incomplete or damaged", "path", s.GetPartPath(name))
 			s.damagedStagedNames = append(s.damagedStagedNames, name)
 		} else if isPack {
-			err = errors.Join(err, s.Detach(s.GetPartPath(name), name, ReasonBroken))
+			s.PrepareDetach(name, ReasonBroken)()
 		} else if name == ProbeFile {
-			s.LogFailure("remove an interrupted probe", s.FS.Remove(s.GetPartPath(name)))
+			s.recordRemoval(s.GetPartPath(name), s.FS.Remove(s.GetPartPath(name)))
 		} else {
-			err = errors.Join(err, s.Detach(s.GetPartPath(name), name, ReasonUnexpected))
+			s.PrepareDetach(name, ReasonUnexpected)()
 		}
 	}
 	var stagedError error
 	disk.Staged, stagedError = s.recoverStagedFiles(stagedFiles)
-	err = errors.Join(err, s.recoverStagingMarkers(markers, disk.Staged))
+	err = s.recoverStagingMarkers(markers, disk.Staged)
 	salvaged, listError := s.FS.List(s.GetPath(SalvageDirectory))
 	for _, name := range salvaged {
 		disk.SalvageNames = append(disk.SalvageNames, trimSalvagePrefix(name))
@@ -216,12 +224,16 @@ func (s *Store) ListDirectory(name string) []string {
 }
 
 // SelectExisting returns those of files that the parts directory has. It overwrites files.
-func (s *Store) SelectExisting(files []inventory.File) []inventory.File {
-	names := s.ListDirectory(PartsDirectory)
+func (s *Store) SelectExisting(files []inventory.File) ([]inventory.File, error) {
+	names, err := s.FS.List(s.GetPath(PartsDirectory))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	slices.Sort(names)
 	return slices.DeleteFunc(files, func(file inventory.File) bool {
 		_, exists := slices.BinarySearch(names, file.FileName())
 		return !exists
-	})
+	}), nil
 }
 
 // CreateFile returns a file for about sizeBytes, whose writes consume reservation. With writecache.ReadSoon the size must be exact,

@@ -27,6 +27,7 @@ type Disk struct {
 	*vfs.MemFS
 	interceptor atomic.Pointer[Interceptor]
 	observer    atomic.Pointer[func(Operation)]
+	injector    atomic.Pointer[func(Operation) error]
 }
 
 // NewDisk returns an empty disk that tracks which of its changes are durable.
@@ -56,14 +57,24 @@ func (d *Disk) SetInterceptor(interceptor Interceptor) {
 // SetObserver makes observe run before each Operation, including those that change nothing. It can block.
 func (d *Disk) SetObserver(observe func(Operation)) { d.observer.Store(&observe) }
 
-func (d *Disk) observe(name, path string) {
+// SetErrorInjector makes each Operation except a close fail with the result of inject, unless that is nil.
+func (d *Disk) SetErrorInjector(inject func(Operation) error) { d.injector.Store(&inject) }
+
+// observe returns the injected error.
+func (d *Disk) observe(name, path string) error {
 	if observe := d.observer.Load(); observe != nil {
 		(*observe)(Operation{Name: name, Path: path})
 	}
+	if inject := d.injector.Load(); inject != nil && name != "close" {
+		return (*inject)(Operation{Name: name, Path: path})
+	}
+	return nil
 }
 
 func (d *Disk) intercept(name, path string, perform func() error) error {
-	d.observe(name, path)
+	if err := d.observe(name, path); err != nil {
+		return err
+	}
 	return (*d.interceptor.Load())(Operation{Name: name, Path: path}, perform)
 }
 
@@ -94,7 +105,9 @@ func (d *Disk) ReuseForWrite(oldPath, path string, category vfs.DiskWriteCategor
 
 // Open implements vfs.FS.
 func (d *Disk) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	d.observe("open", path)
+	if err := d.observe("open", path); err != nil {
+		return nil, err
+	}
 	file, err := d.MemFS.Open(path, options...)
 	return d.wrapFile(file, path, err)
 }
@@ -104,13 +117,17 @@ func (d *Disk) OpenDir(path string) (vfs.File, error) { return d.Open(path) }
 
 // Stat implements vfs.FS.
 func (d *Disk) Stat(path string) (vfs.FileInfo, error) {
-	d.observe("stat", path)
+	if err := d.observe("stat", path); err != nil {
+		return nil, err
+	}
 	return d.MemFS.Stat(path)
 }
 
 // List implements vfs.FS.
 func (d *Disk) List(path string) ([]string, error) {
-	d.observe("list", path)
+	if err := d.observe("list", path); err != nil {
+		return nil, err
+	}
 	return d.MemFS.List(path)
 }
 
@@ -160,12 +177,14 @@ func (f *diskFile) Write(data []byte) (writtenBytes int, err error) {
 }
 
 func (f *diskFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	f.disk.observe("read", f.path)
+	if err := f.disk.observe("read", f.path); err != nil {
+		return 0, err
+	}
 	return f.File.ReadAt(buffer, offset)
 }
 
 func (f *diskFile) Close() error {
-	f.disk.observe("close", f.path)
+	_ = f.disk.observe("close", f.path) // It is nil.
 	return f.File.Close()
 }
 

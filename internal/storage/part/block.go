@@ -48,10 +48,14 @@ type source struct {
 // errStructureNeedsCleaning is EUCLEAN, which only Linux defines. XFS and ext4 report corruption with it and with EBADMSG.
 const errStructureNeedsCleaning = syscall.Errno(117)
 
+// IsMediaError reports whether the disk or the file system cannot supply the bytes of a file.
+func IsMediaError(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errStructureNeedsCleaning)
+}
+
 // classifyError reports missing and unreadable bytes as corruption, because the remedy is the same.
 func classifyError(path string, err error) error {
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, fs.ErrNotExist) ||
-		errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errStructureNeedsCleaning) {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, fs.ErrNotExist) || IsMediaError(err) {
 		return NewCorruptionError(path, "%w", err)
 	}
 	return fmt.Errorf("part %s: %w", path, err)
