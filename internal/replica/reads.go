@@ -307,19 +307,23 @@ func (h *Host) Sync(ctx context.Context, tableUUID string) error {
 		// The position is read again after each wait: it may have been abandoned, or salvage may have added rows.
 		waitContext, cancel := context.WithTimeout(ctx, leaderTimeout)
 		wasSalvaging := false
-		waitError := g.waitUntil(waitContext, func() bool {
-			status := g.machine.GetStatus()
-			wasSalvaging = wasSalvaging || status.SalvageCount > 0
+		hasParts := func() bool { // It visits every partition while one is incomplete, so it does not follow each fetch.
 			if _, err = g.getReadableIndex(position); err == nil {
 				err = g.checkDetachedParts(position.Index)
 			}
-			return err == nil && status.IsInSync
+			return err == nil
+		}
+		waitError := g.waitUntil(waitContext, func() bool {
+			status := g.machine.GetStatus()
+			wasSalvaging = wasSalvaging || status.SalvageCount > 0
+			return status.IsInSync && hasParts()
 		})
 		cancel()
 		switch confirmedAt = time.Now(); {
 		case waitError == nil && !wasSalvaging:
 			return g.startAppliedSync()(ctx)
 		case ctx.Err() != nil || g.tasks.ctx.Err() != nil:
+			g.readState(func() { hasParts() })
 			return errcode.New(errcode.Unfinished, "replica %s is not in sync: %w", h.node.Name, cmp.Or(err, waitError))
 		}
 	}

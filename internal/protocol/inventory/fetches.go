@@ -22,6 +22,8 @@ const (
 	largePartBytes = 512 << 10
 )
 
+func isLargePart(part manifest.Part) bool { return part.SizeBytes >= largePartBytes }
+
 // Fetch copies the rows of missing parts from a peer.
 type Fetch struct {
 	From            int
@@ -95,7 +97,11 @@ func (p *FetchPlanner) Start(files *Inventory, state *manifest.Manifest, peers m
 }
 
 func (p *FetchPlanner) addRequestedRanges(fetch *Fetch, files *Inventory, state *manifest.Manifest, throughIndex uint64) {
-	if throughIndex < files.getGapSummary().firstMissingIndex { // All are still on their way.
+	summary := files.getGapSummary()
+	if throughIndex < summary.firstMissingIndex { // All are still on their way.
+		return
+	}
+	if fetch.hasLargeParts && !summary.hasLargeParts || !fetch.hasLargeParts && !summary.hasSmallParts {
 		return
 	}
 	runningRanges := map[string][]manifest.Range{}
@@ -106,7 +112,7 @@ func (p *FetchPlanner) addRequestedRanges(fetch *Fetch, files *Inventory, state 
 	}
 	var sizeBytes uint64
 	for part := range files.IterateMissing {
-		if (part.SizeBytes >= largePartBytes) != fetch.hasLargeParts || part.Max > throughIndex ||
+		if isLargePart(part.Part) != fetch.hasLargeParts || part.Max > throughIndex ||
 			p.refusals[part.GetRange()].peers.Has(fetch.From) ||
 			slices.ContainsFunc(runningRanges[part.Partition], func(r manifest.Range) bool { return r.Overlaps(part.Partition, part.Min, part.Max) }) {
 			continue

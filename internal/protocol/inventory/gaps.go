@@ -15,38 +15,74 @@ const (
 	maxGapPartitions = 4096
 )
 
+// gapBounds describes the missing parts of one partition, or of several.
+type gapBounds struct {
+	firstMissingIndex, lastMissingIndex uint64
+	// completeIndex is the index before the first missing part that is not detached.
+	completeIndex                uint64
+	hasSmallParts, hasLargeParts bool // See largePartBytes.
+}
+
+// partitionBounds is an element of Inventory.incompleteBounds. local.boundsNumber is its index plus 1.
+type partitionBounds struct {
+	gapBounds
+	local *partition
+}
+
 // gapSummary describes the missing parts of all partitions. Reports and reads need it far more often than it changes.
 type gapSummary struct {
+	gapBounds
 	gaps []manifest.Range
-	// completeIndex is the index before the first missing part that is not detached.
-	completeIndex     uint64
-	firstMissingIndex uint64 // Of all missing parts.
+}
+
+// recordGaps follows each reconciliation of a partition. Each fetch invalidates the summary, so its computation must not look
+// up every incomplete partition: a rebuild would take quadratic time under the mutex of the group.
+func (v *Inventory) recordGaps(id string, local *partition) {
+	v.incomplete.setMember(id, len(local.missing) > 0)
+	if local.boundsNumber > 0 {
+		lastIndex := len(v.incompleteBounds) - 1
+		last := v.incompleteBounds[lastIndex]
+		v.incompleteBounds[local.boundsNumber-1], last.local.boundsNumber = last, local.boundsNumber
+		v.incompleteBounds, local.boundsNumber, v.gapSummary = slices.Delete(v.incompleteBounds, lastIndex, lastIndex+1), 0, nil
+	}
+	if len(local.missing) == 0 {
+		return
+	}
+	bounds := gapBounds{firstMissingIndex: local.gaps[0].Min, lastMissingIndex: local.gaps[len(local.gaps)-1].Max, completeIndex: math.MaxUint64}
+	for _, part := range local.missing {
+		if part.Max > local.detachedThrough {
+			bounds.completeIndex = min(bounds.completeIndex, part.Min-1)
+		}
+		bounds.hasSmallParts, bounds.hasLargeParts = bounds.hasSmallParts || !isLargePart(part), bounds.hasLargeParts || isLargePart(part)
+	}
+	v.incompleteBounds = append(v.incompleteBounds, partitionBounds{bounds, local})
+	local.boundsNumber, v.gapSummary = len(v.incompleteBounds), nil
 }
 
 func (v *Inventory) getGapSummary() *gapSummary {
 	if v.gapSummary != nil {
 		return v.gapSummary
 	}
-	summary, all := &gapSummary{completeIndex: math.MaxUint64}, manifest.Range{Min: math.MaxUint64}
-	var joined []manifest.Range
+	all := gapBounds{firstMissingIndex: math.MaxUint64, completeIndex: math.MaxUint64}
+	for _, bounds := range v.incompleteBounds {
+		all.firstMissingIndex, all.lastMissingIndex = min(all.firstMissingIndex, bounds.firstMissingIndex), max(all.lastMissingIndex, bounds.lastMissingIndex)
+		all.completeIndex = min(all.completeIndex, bounds.completeIndex)
+		all.hasSmallParts, all.hasLargeParts = all.hasSmallParts || bounds.hasSmallParts, all.hasLargeParts || bounds.hasLargeParts
+	}
+	v.gapSummary = &gapSummary{gapBounds: all}
+	if len(v.incompleteBounds) > maxGapPartitions {
+		v.gapSummary.gaps = []manifest.Range{{Min: all.firstMissingIndex, Max: all.lastMissingIndex}}
+		return v.gapSummary
+	}
+	var exact, joined []manifest.Range
 	for _, id := range v.incomplete.list() {
-		local := v.partitions[id]
-		gap := manifest.Range{Partition: id, Min: local.gaps[0].Min, Max: local.gaps[len(local.gaps)-1].Max}
-		all.Min, all.Max = min(all.Min, gap.Min), max(all.Max, gap.Max)
-		if len(joined) <= maxGapPartitions {
-			summary.gaps, joined = append(summary.gaps, local.gaps...), append(joined, gap)
-		}
-		if index := slices.IndexFunc(local.missing, func(part manifest.Part) bool { return part.Max > local.detachedThrough }); index >= 0 {
-			summary.completeIndex = min(summary.completeIndex, local.missing[index].Min-1)
-		}
+		gaps := v.partitions[id].gaps
+		exact, joined = append(exact, gaps...), append(joined, manifest.Range{Partition: id, Min: gaps[0].Min, Max: gaps[len(gaps)-1].Max})
 	}
-	if len(joined) > maxGapPartitions {
-		summary.gaps = []manifest.Range{all}
-	} else if len(summary.gaps) > maxExactGaps {
-		summary.gaps = joined
+	if v.gapSummary.gaps = exact; len(exact) > maxExactGaps {
+		v.gapSummary.gaps = joined
 	}
-	summary.firstMissingIndex, v.gapSummary = all.Min, summary
-	return summary
+	return v.gapSummary
 }
 
 // ListGaps returns a bounded, read-only list of ranges that cover the missing parts. It can overstate them.

@@ -37,7 +37,9 @@ type Inventory struct {
 	unmerged            partitionSet        // Partitions with merges to do.
 	staging             partitionSet        // Partitions with staged files.
 	fragmented          partitionSet        // See ListFragmented.
+	incompleteBounds    []partitionBounds   // One for each member of incomplete, in any order.
 	gapSummary          *gapSummary         // Nil if it has to be computed again.
+	fileSummary         fileSummary
 	version             uint64
 	actions             Actions
 	reconciliationCount uint64
@@ -65,6 +67,7 @@ type partition struct {
 	served          []File
 	missing         []manifest.Part
 	gaps            []manifest.Range // The missing parts, with neighbors joined.
+	boundsNumber    int              // See partitionBounds. It is 0 if no part is missing.
 	merges          []Merge
 	orphans         []File // Files that match no expected part, but can hold rows of a missing one.
 	version         uint64 // Changes whenever served can have changed.
@@ -116,13 +119,14 @@ func (v *Inventory) InvalidateStaged() { v.isStagedCheckDue = true }
 
 // AddFile records a durable file.
 func (v *Inventory) AddFile(file File) {
-	v.ensurePartition(file.Partition).addFile(file)
+	v.addFile(v.ensurePartition(file.Partition), file)
 	v.Invalidate(file.Partition)
 }
 
-func (p *partition) addFile(file File) {
-	if index, found := p.findFile(file); !found {
-		p.files = slices.Insert(p.files, index, file)
+func (v *Inventory) addFile(local *partition, file File) {
+	if index, found := local.findFile(file); !found {
+		local.files = slices.Insert(local.files, index, file)
+		v.fileSummary.add(file)
 	}
 }
 
@@ -131,6 +135,7 @@ func (v *Inventory) RemoveFile(file File) bool {
 	local := v.ensurePartition(file.Partition)
 	index, found := slices.BinarySearchFunc(local.files, file, compareFiles)
 	if found {
+		v.fileSummary.remove(local.files[index])
 		local.files = slices.Delete(local.files, index, index+1)
 		v.Invalidate(file.Partition)
 	}
@@ -301,7 +306,7 @@ func (v *Inventory) activateFile(local *partition, file File, isSelected, isTick
 	staged, found := local.takeStaged(file, isSelected)
 	if found {
 		v.actions.Activate = append(v.actions.Activate, Activation{Staged: staged, File: file, IsTicketLogged: isTicketLogged != nil && isTicketLogged(staged)})
-		local.addFile(file)
+		v.addFile(local, file)
 	}
 	return found
 }
@@ -350,34 +355,4 @@ func (v *Inventory) ListStagedFiles() []StagedFile {
 		files = append(files, v.partitions[id].staged...)
 	}
 	return files
-}
-
-// HasFiles reports whether the replica has any file other than staged ones.
-func (v *Inventory) HasFiles() bool {
-	for _, local := range v.partitions {
-		if len(local.files) > 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// CountFiles returns the number of files other than staged ones.
-func (v *Inventory) CountFiles() (fileCount int) {
-	for _, local := range v.partitions {
-		fileCount += len(local.files)
-	}
-	return fileCount
-}
-
-// GetNewestPosition returns the highest position of a file other than a staged one, or zero.
-func (v *Inventory) GetNewestPosition() (newest manifest.Position) {
-	for _, local := range v.partitions {
-		for _, file := range local.files {
-			if file.Position().Compare(newest) > 0 {
-				newest = file.Position()
-			}
-		}
-	}
-	return newest
 }

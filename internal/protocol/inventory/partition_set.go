@@ -5,12 +5,9 @@ import "slices"
 // partitionSet is a set of partition IDs that is listed in order much more often than it changes.
 type partitionSet struct {
 	members map[string]bool
-	// sorted has the members in order up to sortedCount, and then those that were added since. If hasRemovals, it also has
-	// duplicates and former members.
-	sorted      []string
-	sortedCount int
-	hasRemovals bool
-	changeCount uint64
+	// sorted has the members at the last call of list, and changed the IDs that were added or removed since.
+	sorted, changed []string
+	changeCount     uint64
 }
 
 func (s *partitionSet) setMember(id string, isMember bool) {
@@ -19,38 +16,37 @@ func (s *partitionSet) setMember(id string, isMember bool) {
 		return
 	case !isMember:
 		delete(s.members, id)
-		s.hasRemovals = true
 	case s.members == nil:
-		s.members, s.sorted = map[string]bool{id: true}, []string{id}
+		s.members = map[string]bool{id: true}
 	default:
-		s.members[id], s.sorted = true, append(s.sorted, id)
+		s.members[id] = true
 	}
+	s.changed = append(s.changed, id)
 	s.changeCount++
-	if len(s.sorted) > 2*len(s.members) {
+	if len(s.sorted)+len(s.changed) > 2*len(s.members) {
 		s.list() // Bounds the memory of a set that is never listed.
 	}
 }
 
-// list returns the members in order. The slice is valid until the next change.
+// list returns the members in order. The slice is valid until the next change. It searches only for the changed IDs, and
+// copies the members between them.
 func (s *partitionSet) list() []string {
-	if s.hasRemovals {
-		s.sorted = slices.DeleteFunc(s.sorted, func(id string) bool { return !s.members[id] })
-		slices.Sort(s.sorted)
-		s.sorted, s.hasRemovals = slices.Compact(s.sorted), false
-	} else if s.sortedCount < len(s.sorted) {
-		s.mergeAdded()
+	if len(s.changed) == 0 {
+		return s.sorted
 	}
-	s.sortedCount = len(s.sorted)
+	slices.Sort(s.changed)
+	keptCount, _ := slices.BinarySearch(s.sorted, s.changed[0])
+	rest := slices.Clone(s.sorted[keptCount:])
+	s.sorted = s.sorted[:keptCount]
+	for _, id := range slices.Compact(s.changed) {
+		index, wasMember := slices.BinarySearch(rest, id)
+		if s.sorted, rest = append(s.sorted, rest[:index]...), rest[index:]; wasMember {
+			rest = rest[1:]
+		}
+		if s.members[id] {
+			s.sorted = append(s.sorted, id)
+		}
+	}
+	s.sorted, s.changed = append(s.sorted, rest...), s.changed[:0]
 	return s.sorted
-}
-
-// mergeAdded puts the added members in order, without comparing the others among themselves.
-func (s *partitionSet) mergeAdded() {
-	added, end := slices.Clone(s.sorted[s.sortedCount:]), s.sortedCount
-	slices.Sort(added)
-	for index, id := range slices.Backward(added) {
-		start, _ := slices.BinarySearch(s.sorted[:end], id)
-		copy(s.sorted[start+index+1:], s.sorted[start:end])
-		s.sorted[start+index], end = id, start
-	}
 }

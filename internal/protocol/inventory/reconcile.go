@@ -50,10 +50,7 @@ func (v *Inventory) Reconcile(state *manifest.Manifest, conditions Conditions) {
 			pass.expireStaged() // It can have closed the gap for which another one was kept.
 		}
 		v.recordResults(state, expected, local, computeTotals(expected, local))
-		if v.incomplete.members[id] || len(local.missing) > 0 {
-			v.gapSummary = nil
-		}
-		v.incomplete.setMember(id, len(local.missing) > 0)
+		v.recordGaps(id, local)
 		v.unmerged.setMember(id, len(local.merges) > 0)
 		if len(local.files)+len(local.staged)+len(local.missing) == 0 {
 			delete(v.partitions, id)
@@ -160,6 +157,9 @@ func (r *reconciliation) run() (hasActivated bool) {
 		slices.SortFunc(r.discarded, compareFiles)
 		local.files = slices.DeleteFunc(local.files, func(file File) bool {
 			_, isDiscarded := slices.BinarySearchFunc(r.discarded, file, compareFiles)
+			if isDiscarded {
+				r.fileSummary.remove(file)
+			}
 			return isDiscarded
 		})
 	}
@@ -338,7 +338,7 @@ func (r *reconciliation) expireStaged() (hasActivated bool) {
 			return false
 		case isLogged && !r.local.hasFile(file):
 			r.actions.Activate, hasActivated = append(r.actions.Activate, Activation{Staged: staged, File: file, IsTicketLogged: true}), true
-			r.local.addFile(file)
+			r.addFile(r.local, file)
 		case !isLogged && r.conditions.IsIndexIncomplete:
 			return false
 		case staged.Ticket.Epoch < r.state.RebuiltIn:

@@ -207,7 +207,7 @@ func (g *Group) completeReport(report Report) Report {
 	return report
 }
 
-// GetJournaledPosition returns the Last of GetVoteReport, without its pass over all files.
+// GetJournaledPosition returns the Last of GetVoteReport.
 func (g *Group) GetJournaledPosition() manifest.Position { return g.log.getLast().Position }
 
 // GetVoteReport returns the report that the replica gives in a Vote. It has no effect.
