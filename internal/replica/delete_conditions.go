@@ -146,6 +146,13 @@ func (g *group) createSelectedDeletes(table *schema.Table, isSelected func(schem
 			if !isSelected(d) || !deletion.AffectsPartition(d, summary.PartitionID) {
 				continue
 			}
+			if d.IsReopened {
+				if isNeeded, err := needsReopenedDelete(file, d, catalog, appliedVersion); err != nil {
+					return nil, err
+				} else if !isNeeded {
+					continue
+				}
+			}
 			switch fileDelete, err := g.loadFileDelete(ctx, table, d, file, summary); {
 			case errors.Is(err, errColumnAbandoned):
 			case err != nil && deletion.CanOmitReissued(d, table.Deletes, catalog, appliedVersion, err):
@@ -171,6 +178,15 @@ func (g *group) createSelectedDeletes(table *schema.Table, isSelected func(schem
 		}
 	}
 	return deletes
+}
+
+// needsReopenedDelete reports whether file can have a row of d.
+func needsReopenedDelete(file *part.File, d schema.Delete, catalog *manifest.Table, appliedVersion uint64) (bool, error) {
+	if deletion.HasAppliedInOwnHistory(d, catalog, appliedVersion) {
+		return false, nil
+	}
+	isEarlier, err := file.MapInserts(func(insert part.Insert) bool { return insert.TableVersion < d.Version })
+	return slices.Contains(isEarlier, true), err
 }
 
 // loadFileDelete fails with deletion.ErrConditionErased unless file has the values of the dropped columns that d reads.
@@ -263,7 +279,7 @@ func (g *group) loadCondition(ctx context.Context, table *schema.Table, d schema
 func (g *group) compileCondition(ctx context.Context, table *schema.Table, d schema.Delete) (condition part.RowCondition, sizeBytes int64, err error) {
 	var content []byte
 	if d.Expiry == nil {
-		if content, err = g.findCondition(ctx, d.ConditionID, d.Version <= table.Deletes.FinishedVersion); err != nil {
+		if content, err = g.findCondition(ctx, d.ConditionID, table.Deletes.HasEnded(d)); err != nil {
 			return nil, 0, err
 		}
 	}

@@ -23,7 +23,7 @@ func (h *Host) PrepareFinish(ctx context.Context, tableUUID string, version uint
 	for _, d := range table.Deletes.Pending {
 		if d.Version <= version && d.Expiry != nil {
 			expiryVersion = d.Version
-		} else if d.Version <= version {
+		} else if d.Version <= version && !d.IsReopened {
 			deletes = append(deletes, d)
 		}
 	}

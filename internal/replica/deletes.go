@@ -271,8 +271,9 @@ func (g *group) checkFetchedFile(ctx context.Context, file inventory.File, handl
 	if err := deletes.CheckFile(handle); err != nil {
 		return g.reportUnreadable(file, handle, err)
 	}
-	appliedVersion, err := handle.GetAppliedVersion(table.Deletes.FinishedVersion)
-	if err == nil && appliedVersion < table.Deletes.FinishedVersion {
+	endedVersion := table.Deletes.GetEndedVersion()
+	appliedVersion, err := handle.GetAppliedVersion(endedVersion)
+	if err == nil && appliedVersion < endedVersion {
 		_, err = deletes.List(ctx, handle, appliedVersion)
 	}
 	return g.reportUnreadable(file, handle, err)

@@ -13,4 +13,9 @@ The replica that has missed an archive is in the state of an old disk, for which
 **Cost.** If both replicas with the archive are lost before the third has caught up, the forced restore loses its rows in the target. Those include up to 30 minutes of inserts from before the third went down.
 So the periodic archive and that of the TTL still wait for all three, and so does one that `--abandon-ddl` has interrupted.
 
-**Tests.** `TestStatementsArchiveWithoutOneReplica`, `TestRunOnQuorum`, and `TestViewCountsEachInsertOnce`, which required the refusal before.
+**A key of the target that fails.** One row for which `PARTITION BY` or `ORDER BY` of the target failed made every archive fail, and so every drop and `DELETE` of the source. The insert now computes such a key, and fails as in ClickHouse.
+It decides that from the target's present definition, so it covers existing views. A key that cannot fail, such as `toYYYYMM(day)` or `id % 16`, costs one lookup for each view and batch, which was not timed.
+
+A row that is stored already still blocks the archive, until the operator copies the target and drops it with its view. `status` names the error. Storing the row under a default key was rejected: reads skip partitions and granules by their keys, and would miss it.
+
+**Tests.** `TestInsertFailsForKeyOfTarget`, `TestStatementsArchiveWithoutOneReplica`, `TestRunOnQuorum`, and `TestViewCountsEachInsertOnce`, which required the refusal before.

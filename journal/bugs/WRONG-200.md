@@ -9,6 +9,6 @@ a merge followed, and a second brought the delete back. All replicas kept the ro
 
 **Cost.** The field `reissued_version`, which needs cluster format version 5. After a forced generation, each replica examines the files of a table with an unfinished delete once more.
 
-**Left.** A delete that had finished, and any before finalization, is only reported: [WRONG-450](WRONG-450.md). A delete that an earlier release has finished in this way has lost its condition, so the changelog asks to repeat it.
+**Left.** A delete that had finished is [WRONG-450](WRONG-450.md), and any before finalization is only reported. A delete that an earlier release has finished in this way has lost its condition, so the changelog asks to repeat it.
 
 **Tests.** `TestReinstatedDeleteReachesMergedParts`, `TestForcedGenerationReissuesUnfinishedDeletes`, the scenario `abandoned-delete-returns` with its mutation, and the seed in `TestRegressionDeleteSchedule`.

@@ -1,15 +1,23 @@
-# WRONG-450: a finished DELETE that a second forced catalog brings back skips merged files
+# WRONG-450: a finished DELETE that a second forced catalog brought back skipped merged files
 
-**Found by** the model that fixed [WRONG-200](WRONG-200.md), by reading, and then shown on real processes. **Open.**
+**Found by** the model that fixed [WRONG-200](WRONG-200.md), by reading, and then shown on real processes.
 
-**How it shows.** A `DELETE` finishes. A replica returns on a disk from before it, and `--abandon-ddl` gives the delete up. That replica merges its old files. `--abandon-ddl --keep-catalog` then brings the delete back.
-The merged files keep the rows. Before finalization, an unfinished delete does the same without an old disk.
+**How it showed.** A `DELETE` finishes. A replica returns on a disk from before it, and `--abandon-ddl` gives the delete up. That replica merges its old files. `--abandon-ddl --keep-catalog` then brings the delete back.
+The merged files kept the rows, and the command only named the delete.
 
 **Cause.** That of WRONG-200. The end of a delete erases its condition, so it cannot be applied again.
 
-**Now.** The second command, and its dry run, name each such delete and ask to repeat it. That removes the rows.
+**Fix.** A node that gives up its copy of the catalog reports the first finished `DELETE` of each table that this copy lacked. The forced entry *reopens* the deletes from that one on: they are unfinished and reissued.
+A file of the kept history needs only a new name. One of an abandoned generation with an earlier insert gets the condition, if a backup has kept it, and otherwise goes to salvage like any file that precedes an erased condition.
+Reads are refused until the operator voids the missing rows and replays the file. If a replica still has an insert without the deleted rows, as in the test, the replay skips it, and the result is exact.
 
-**Options.** The forced entry could reissue the finished deletes too. Replicas would then refuse the merged files, as they refuse any that precedes an erased condition. The table would be unreadable until
-`--void-missing` and `salvage replay`, and the operator would still have to repeat the delete. The entry would also need the list of deletes that the abandoned copies lacked, across an interrupted restore. It was not built.
+| Rejected | Because |
+| --- | --- |
+| Distrust every file of an abandoned generation, without a stored field | A table with any earlier `DELETE` would become unreadable, although that generation usually had it. |
+| Reissue them and leave them finished | `FinishedVersion` is one boundary. It would pass the deletes that are still unfinished, and erase their conditions. |
 
-**Test.** `TestExpectedFailureReinstatedFinishedDeleteSkipsMergedParts`.
+**Cost.** The fields `reopened_deletes` and `is_reopened` of cluster format version 5. The affected shards refuse reads until two further commands have run.
+
+**Left.** The list is in the memory of the command between the adoption of the kept copy and the forced entry. If the command dies in between, or no running node has the abandoned copy, the merged files keep the rows. Before finalization the command only names the delete.
+
+**Tests.** `TestReinstatedFinishedDeleteHoldsMergedParts`, `TestReopenKeepsFinishedVersionBelowPendingDeletes`. `TestExpectedFailureReinstatedDeleteNeedsAbandonedCatalog` shows what is left. The simulator does not model it.

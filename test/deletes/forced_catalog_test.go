@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
@@ -71,20 +72,62 @@ func TestReinstatedDeletesSpareRowsThatLackTheirColumn(t *testing.T) {
 	f.waitForCommand("status", 2, "NO_SUCH_COLUMN_IN_TABLE")
 }
 
-// The delete has finished, so its condition is erased. It is correct that the table lacks its rows, or refuses reads.
-func TestExpectedFailureReinstatedFinishedDeleteSkipsMergedParts(t *testing.T) {
+// WRONG-450. The delete has finished, so its condition is erased, and nothing can judge the merged parts.
+func TestReinstatedFinishedDeleteHoldsMergedParts(t *testing.T) {
 	t.Parallel()
 	f := startFixtureWithUsers(t)
 	holder, erased, survivor := f.Nodes[0], f.Nodes[1], f.Nodes[2]
 	restoreDisk := f.copyDisk(survivor)
 	f.erase(1, 2)
 	restoreDisk()
-	f.mergeUnderForcedCatalog(holder, erased, survivor)
+	f.forceCatalog(holder, erased, survivor)
+	f.save("b", 3)
+	f.run("OPTIMIZE TABLE events FINAL", "INSERT INTO events VALUES (3, 1, 'later')")
+	for _, node := range []*clustertest.Node{erased, survivor} { // An unmerged part of the second insert would need no replay.
+		node.WaitForResult(t, "SELECT count() FROM system.parts WHERE table = 'events' AND active", "3")
+	}
+	f.startNodes(holder)
 	f.waitForCommand("restore --dry-run --abandon-ddl --keep-catalog "+holder.Name, 2, "repeat that DELETE")
-	f.waitForCommand("restore --abandon-ddl --keep-catalog "+holder.Name, 0, "")
-	f.expectResult(selectUsers+" SETTINGS read_scope = 'replica'", "[1,2,3]")
+	f.waitForCommand("restore --abandon-ddl --keep-catalog "+holder.Name, 3, "--void-missing")
+	for _, node := range f.Nodes {
+		if result, err := node.Execute(t, client.Request{Query: selectUsers + " SETTINGS read_scope = 'replica'"}); err == nil {
+			t.Errorf("node %s returned %s, expected a refusal", node.Name, result.Text())
+		}
+	}
+	f.waitForCommand("restore --void-missing", 0, "")
+	f.waitForCommand("salvage list", 2, "DELETE whose condition has been erased")
+	f.waitForCommand("salvage replay --all", 0, "")
+	// holder still has the first insert without the deleted rows, so the replay adds only the second.
+	f.node.WaitForResult(t, "SELECT arraySort(groupArray((day, user_id))) FROM events", "[(1,2),(1,3),(2,2),(2,3),(3,1)]")
+	f.node.WaitForResult(t, "SELECT min(is_done) FROM system.mutations", "1")
+	f.waitForCommand("status", 0, "HEALTHY")
+}
+
+// The nodes have the kept catalog already, as after a command that was interrupted before its forced entry. It is correct that
+// the table lacks the deleted rows, or refuses reads.
+func TestExpectedFailureReinstatedDeleteNeedsAbandonedCatalog(t *testing.T) {
+	t.Parallel()
+	f := startFixtureWithUsers(t)
+	holder, erased, survivor := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	restoreDisk := f.copyDisk(survivor)
 	f.erase(1, 2)
-	f.expectUsers("[2,3]")
+	restoreDisk()
+	f.forceCatalog(holder, erased, survivor)
+	f.save("b", 3)
+	f.run("OPTIMIZE TABLE events FINAL")
+	keptLog, err := os.ReadFile(filepath.Join(holder.DataDirectory, "catalog.log"))
+	require.NoError(t, err)
+	for _, node := range []*clustertest.Node{erased, survivor} {
+		node.WaitForResult(t, "SELECT count() FROM system.parts WHERE table = 'events' AND active", "2")
+	}
+	for _, node := range []*clustertest.Node{erased, survivor} {
+		node.Kill()
+		require.NoError(t, os.WriteFile(filepath.Join(node.DataDirectory, "catalog.log"), keptLog, 0o600))
+		require.NoError(t, os.Remove(filepath.Join(node.DataDirectory, "catalog.vote")))
+	}
+	f.startNodes(f.Nodes...)
+	f.waitForCommand("restore --abandon-ddl", 0, "")
+	f.expectResult(selectUsers+" SETTINGS read_scope = 'replica'", "[1,2,3]")
 }
 
 // The forced catalog has the delete as unfinished, and no node has its condition any more.

@@ -7,7 +7,9 @@ type Delete struct {
 	// ReissuedVersion is the table version of the last forced generation that found the delete unfinished, or 0. It needs cluster format
 	// version 5. A file that an abandoned generation has written can have an applied version above Version, and still have the rows.
 	ReissuedVersion uint64 `json:"reissued_version,omitempty"`
-	PartitionID     string `json:"partition_id,omitempty"` // Empty means all partitions.
+	// IsReopened says that a forced generation has reissued the delete after its end, so its condition can be erased.
+	IsReopened  bool   `json:"is_reopened,omitempty"`
+	PartitionID string `json:"partition_id,omitempty"` // Empty means all partitions.
 	// ConditionID names the file that holds the condition of a DELETE, so that the catalog has none of its values. It is empty with Expiry.
 	ConditionID string     `json:"condition_id,omitempty"`
 	Expiry      *Expiry    `json:"expiry,omitempty"`
@@ -53,6 +55,19 @@ func (d Deletes) GetLastVersion() uint64 {
 		return d.FinishedVersion
 	}
 	return d.Pending[len(d.Pending)-1].GetRequiredVersion()
+}
+
+// HasEnded reports whether every replica has once applied deleted, which is one of the deletes of the table.
+func (d Deletes) HasEnded(deleted Delete) bool {
+	return deleted.Version <= d.FinishedVersion || deleted.IsReopened
+}
+
+// GetEndedVersion returns the required version of the last delete for which HasEnded holds, or 0.
+func (d Deletes) GetEndedVersion() uint64 {
+	if len(d.Pending) > 0 && d.Pending[0].IsReopened { // The reopened ones come first, and have one required version.
+		return d.Pending[0].GetRequiredVersion()
+	}
+	return d.FinishedVersion
 }
 
 // MayHaveDeletedRows reports whether a part can store fewer rows than were inserted. A forced generation can have given up a delete, and

@@ -105,12 +105,40 @@ func Reissue(deletes []schema.Delete, state schema.Deletes, version uint64) []sc
 	return reissued
 }
 
+// Reopen returns deletes and state in which the delete at version and all later ones are unfinished. It modifies neither.
+// A Reissue must follow.
+func Reopen(deletes []schema.Delete, state schema.Deletes, version uint64) ([]schema.Delete, schema.Deletes) {
+	first := slices.IndexFunc(deletes, func(d schema.Delete) bool { return d.Version == version })
+	if first < 0 || version > state.FinishedVersion {
+		return deletes, state
+	}
+	for first > 0 && deletes[first-1].GetRequiredVersion() >= deletes[first].Version { // No FinishedVersion separates those two.
+		first--
+	}
+	deletes = slices.Clone(deletes)
+	var reopened schema.Deletes
+	if first > 0 {
+		reopened.FinishedVersion = deletes[first-1].GetRequiredVersion()
+	}
+	for index := first; index < len(deletes) && deletes[index].Version <= state.FinishedVersion; index++ {
+		deletes[index].IsReopened = true
+		reopened.Pending = AppendDelete(reopened.Pending, deletes[index])
+	}
+	reopened.Pending = append(reopened.Pending, state.Pending...)
+	return deletes, reopened
+}
+
+// HasAppliedInOwnHistory reports whether appliedVersion has reached the reissued delete d in a generation that had it. catalog can be nil.
+func HasAppliedInOwnHistory(d schema.Delete, catalog *manifest.Table, appliedVersion uint64) bool {
+	return d.Version <= appliedVersion && catalog != nil && catalog.Version >= d.ReissuedVersion && !catalog.IsForeignVersion(appliedVersion)
+}
+
 // CanOmitReissued reports whether a file with appliedVersion is read without d, whose condition has failed to load with loadError.
-// A forced generation can have given up the end of d, after which the replicas erased that condition. catalog can be nil.
+// A forced generation can have given up the end of d, after which the replicas erased that condition. That excuses no file for a reopened
+// DELETE, which an abandoned generation is known to have lacked. catalog can be nil.
 func CanOmitReissued(d schema.Delete, logged schema.Deletes, catalog *manifest.Table, appliedVersion uint64, loadError error) bool {
 	hasFinishedBefore := d.Version > logged.FinishedVersion && (errors.Is(loadError, ErrConditionAbsent) || errors.Is(loadError, ErrConditionErased))
-	isOwnVersion := catalog != nil && catalog.Version >= d.ReissuedVersion && !catalog.IsForeignVersion(appliedVersion)
-	return d.Version <= appliedVersion && (hasFinishedBefore || isOwnVersion)
+	return d.Version <= appliedVersion && hasFinishedBefore && (!d.IsReopened || d.Expiry != nil) || HasAppliedInOwnHistory(d, catalog, appliedVersion)
 }
 
 // AppendDelete returns deletes and added, without the expiries that added includes. It does not modify deletes.

@@ -2,6 +2,7 @@ package deletion
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -49,6 +50,23 @@ func TestExpiryReplacesOnlyThoseThatItIncludes(t *testing.T) {
 		}
 		if actual := listVersions(AppendDelete([]schema.Delete{earlier}, added)); !slices.Equal(actual, expected) {
 			t.Errorf("with %q, the deletes are %v, expected %v", name, actual, expected)
+		}
+	}
+}
+
+func TestReopenKeepsFinishedVersionBelowPendingDeletes(t *testing.T) {
+	deletes := []schema.Delete{{Version: 2}, {Version: 4, ReissuedVersion: 10}, {Version: 6, ReissuedVersion: 10}, {Version: 12}, {Version: 14}}
+	state := schema.Deletes{FinishedVersion: 12, Pending: deletes[4:]}
+	for version, expected := range map[uint64]string{
+		0: "12 [14 false]", 14: "12 [14 false]", 12: "10 [12 true 14 false]", 6: "2 [4 true 6 true 12 true 14 false]", 2: "0 [2 true 4 true 6 true 12 true 14 false]",
+	} {
+		_, reopened := Reopen(deletes, state, version)
+		var pending []any
+		for _, d := range reopened.Pending {
+			pending = append(pending, d.Version, d.IsReopened)
+		}
+		if actual := fmt.Sprint(reopened.FinishedVersion, pending); actual != expected {
+			t.Errorf("version %d: %s, expected %s", version, actual, expected)
 		}
 	}
 }

@@ -38,6 +38,7 @@ type Layout struct {
 	partitionKey    *expr.Program // Nil without PARTITION BY.
 	evaluators      *sync.Pool    // Of partitionKey.
 	calendarKey     calendarKey
+	canKeyFail      bool
 	ttl             *compiledTTL // Nil without a TTL.
 	// earlierKeyDefaults holds, by column index, the compileEarlierDefaults of the deterministic defaults that partitionKey depends on.
 	earlierKeyDefaults map[int][]*expr.Program
@@ -117,6 +118,10 @@ func Compile(table *schema.Table) (*Layout, error) {
 	}
 	if err := l.compilePartitionKey(); err != nil {
 		return nil, fmt.Errorf("PARTITION BY: %w", err)
+	}
+	l.canKeyFail = l.partitionKey != nil && l.partitionKey.CanFail()
+	for index, definition := range table.Columns {
+		l.canKeyFail = l.canKeyFail || definition.Hidden && l.defaults[index] != nil && l.defaults[index].CanFail()
 	}
 	if err := l.compileTTL(); err != nil {
 		return nil, fmt.Errorf("TTL: %w", err)
@@ -202,6 +207,9 @@ func (l *Layout) IsReadByDefault(inputIndex, defaultIndex int) bool {
 }
 
 // ListVolatileColumns returns the indexes of the columns whose expression is not deterministic.
+// CanKeyFail reports whether PARTITION BY or an expression of ORDER BY can fail for a row.
+func (l *Layout) CanKeyFail() bool { return l.canKeyFail }
+
 func (l *Layout) ListVolatileColumns() []int { return l.volatileColumns }
 
 // Complete returns a block with all columns of the table. supplied has one vector of the column's type for each

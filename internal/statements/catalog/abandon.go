@@ -109,7 +109,7 @@ func (r *restorer) planForcedEntry(ctx context.Context, o consensus.Observation)
 		}
 	}
 	if version := r.config.FormatVersion.Get(); version > clusterformat.Version3 { // The entry that raised it can be given up.
-		change.FormatVersion = version
+		change.FormatVersion, change.ReopenedDeletes = version, r.reopenedDeletes
 	}
 	head := o.History.GetHead()
 	generation := max(head.Generation+1, o.Witness.GetBase().Generation+1, r.minimumGeneration, getClockGeneration(time.Now()))
@@ -200,9 +200,15 @@ func (r *restorer) endDivergence(ctx context.Context, o consensus.Observation) e
 		for _, summary := range response.AbandonedDDL {
 			r.addLoss("on %s, and not in the history of %s: %s", reports[index].Node, request.Source, summary)
 		}
+		for uuid, version := range response.ReopenedDeletes {
+			if r.reopenedDeletes == nil {
+				r.reopenedDeletes = map[string]uint64{}
+			}
+			r.reopenedDeletes[uuid] = min(cmp.Or(r.reopenedDeletes[uuid], version), version)
+		}
 		// Two histories of one generation have used the same table versions and column IDs.
-		if generation := reports[index].Position.Head.Generation; generation >= response.Head.Generation {
-			r.minimumGeneration = max(r.minimumGeneration, generation+1)
+		if generation := reports[index].Position.Head.Generation; generation >= response.Head.Generation || len(response.ReopenedDeletes) > 0 {
+			r.minimumGeneration = max(r.minimumGeneration, generation+1, response.Head.Generation+1)
 			r.report.Warnings = []string{suspendedTTLWarning}
 		}
 	}
@@ -221,6 +227,8 @@ type adoptRequest struct {
 type adoptResponse struct {
 	Head         consensus.Head `cbor:"1,keyasint"`           // Of the source.
 	AbandonedDDL []string       `cbor:"2,keyasint,omitempty"` // Empty if the node has not diverged from the source.
+	// ReopenedDeletes is the ddl.Change.ReopenedDeletes that the node's copy needs.
+	ReopenedDeletes map[string]uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // handleAdopt replaces a diverged copy by that of request.Source. It deletes neither the copy, nor the files of
@@ -236,9 +244,9 @@ func (c *Catalog) handleAdopt(ctx context.Context, request *adoptRequest) (*adop
 	}
 	response := &adoptResponse{Head: adopted.history.GetHead(), AbandonedDDL: c.listMissingDDL(local, adopted)}
 	if local.hasGenerationMissingFrom(adopted) {
-		for _, description := range adopted.state.ListDeletesToRepeat(local.state, c.config.FormatVersion.Get()) {
-			response.AbandonedDDL = append(response.AbandonedDDL, fmt.Sprintf("(merges without %s, whose rows can stay; repeat that DELETE)", description))
-		}
+		var descriptions []string
+		descriptions, response.ReopenedDeletes = adopted.state.ListDeletesToRepeat(local.state, c.config.FormatVersion.Get())
+		response.AbandonedDDL = append(response.AbandonedDDL, descriptions...)
 	}
 	if !request.IsNamed && local.hasGenerationMissingFrom(adopted) && adopted.hasGenerationMissingFrom(local) { // Only a clock orders the two.
 		return nil, fmt.Errorf("%s and %s continue two runs of --abandon-ddl that did not know of each other: run `lodestone restore --abandon-ddl --keep-catalog %[1]s` "+

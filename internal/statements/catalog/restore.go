@@ -55,6 +55,7 @@ type restorer struct {
 	report  shard.RestoreReport
 	// minimumGeneration exceeds that of every history that has been given up.
 	minimumGeneration uint64
+	reopenedDeletes   map[string]uint64 // For the ddl.Change of the forced generation.
 	// forcedHead is the entry that this restore has forced, and trustedProcesses were running before it did.
 	forcedHead       consensus.Head
 	trustedProcesses []uint64

@@ -44,7 +44,7 @@ func compileExpiry(table *schema.Table, d schema.Delete) (part.RowCondition, err
 		return found.Name, true
 	})
 	compiled, err := layout.Compile(&earlier)
-	isFinished := d.Version <= table.Deletes.FinishedVersion
+	isFinished := table.Deletes.HasEnded(d)
 	if err == nil && isFinished && slices.ContainsFunc(d.ColumnIDs, func(id schema.ColumnID) bool { return !slices.Contains(compiled.ListRequiredTTLColumns(), id) }) {
 		err = errors.New("the TTL no longer reads the same columns")
 	}

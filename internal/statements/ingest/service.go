@@ -120,7 +120,7 @@ type Config struct {
 	QueueShards   QueueShards
 	CheckHead     func(context.Context, manifest.GroupID) error
 	FormatVersion clusterformat.Source
-	// CheckViews fails if a materialized view of table would fail for rows. It is needed for a table with schema.Rollup.CanFail.
+	// CheckViews fails if a materialized view of table would fail for rows.
 	CheckViews func(ctx context.Context, table *schema.Table, rows *column.Block, findTable func(uuid string) *schema.Table) error
 	// CheckRestoredDeletes, if not nil, fails if rows, or those that a view derives from them, match schema.RestoredDeletes that are enforced.
 	CheckRestoredDeletes func(ctx context.Context, table *schema.Table, rows *column.Block) error

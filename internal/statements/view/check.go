@@ -20,16 +20,35 @@ const checkLimitBytes = 256 << 20
 // later, and could then neither refuse nor skip them. findTable returns the definition with a UUID, or nil.
 func CheckRows(ctx context.Context, source *schema.Table, rows *column.Block, findTable func(uuid string) *schema.Table) error {
 	for _, rollup := range source.Rollups {
+		target := findTable(rollup.TargetUUID)
+		if err := checkTargetKeys(ctx, source, target, rollup, rows); err != nil {
+			return err
+		}
 		if !rollup.CanFail {
 			continue
 		}
 		if err := runRollup(ctx, source, rollup, rows, func(fields []column.Field, output *column.Block) error {
-			return checkNestedSizes(findTable(rollup.TargetUUID), fields, output)
+			return checkNestedSizes(target, fields, output)
 		}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// checkTargetKeys fails if a key of target, which can be nil, fails for a row of rollup. No archive could store that row.
+func checkTargetKeys(ctx context.Context, source, target *schema.Table, rollup schema.Rollup, rows *column.Block) error {
+	if target == nil {
+		return nil
+	}
+	targetLayout, err := layout.Get(target)
+	if err != nil || !targetLayout.CanKeyFail() {
+		return err
+	}
+	return DeriveRows(ctx, source, target, rollup, rows, func(derived *column.Block) error {
+		_, err := targetLayout.SplitByPartition(derived)
+		return err
+	})
 }
 
 // DeriveRows visits the rows, with all columns of target, that rollup derives from rows, which have all those of source.

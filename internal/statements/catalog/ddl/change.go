@@ -55,6 +55,9 @@ type Change struct {
 	GenerationID uint64 `json:"generation_id,omitempty"`
 	// VersionOffset keeps two such histories with one generation number from using the same table versions. Entries of earlier releases have none.
 	VersionOffset uint64 `json:"version_offset,omitempty"`
+	// ReopenedDeletes has, by table, the version of the first finished DELETE that an abandoned generation has lacked. The forced
+	// generation also reissues that one and all later ones. It needs cluster format version 5.
+	ReopenedDeletes map[string]uint64 `json:"reopened_deletes,omitempty"`
 	// FormatVersion raises State.FormatVersion. From version 5 on, it also makes a forced generation reissue the unfinished deletes.
 	FormatVersion clusterformat.Version `json:"format_version,omitempty"`
 	// DigestKey is State.DigestKey, unless that is set. Each change with a FormatVersion has one.
@@ -221,7 +224,7 @@ func (s *State) applyChange(change *Change) {
 				table.ForeignVersions = append(slices.Clip(table.ForeignVersions), foreign)
 				table.Definition.FenceVersion = table.Definition.Version
 				if change.FormatVersion >= clusterformat.Version5 {
-					table.reissueDeletes()
+					table.reissueDeletes(change.ReopenedDeletes[definition.UUID])
 				}
 				firstSkippedID := table.Definition.NextColumnID
 				table.Definition.NextColumnID += schema.ColumnID(rangeCount*generationColumnIDCount + change.GenerationID%columnIDOffsetCount)

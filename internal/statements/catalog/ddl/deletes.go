@@ -56,29 +56,39 @@ func (t *Table) applyDeleteChange(change *DeleteChange) {
 	}
 }
 
-// reissueDeletes follows the jump of the table's version in a forced generation.
-func (t *Table) reissueDeletes() {
-	if state := &t.Definition.Deletes; state.Pending != nil {
+// reissueDeletes follows the jump of the table's version in a forced generation. reopenedVersion is from Change.ReopenedDeletes, or 0.
+func (t *Table) reissueDeletes(reopenedVersion uint64) {
+	state := &t.Definition.Deletes
+	if t.Deletes, *state = deletion.Reopen(t.Deletes, *state, reopenedVersion); state.Pending != nil {
 		t.Deletes, state.Pending = deletion.Reissue(t.Deletes, *state, t.Definition.Version), deletion.Reissue(state.Pending, *state, t.Definition.Version)
 	}
 }
 
 // ListDeletesToRepeat describes the DELETE statements of s that files can skip if they were merged under abandoned, a forced generation
-// that s replaces: those that abandoned lacks, and that the next forced generation does not reissue.
-func (s *State) ListDeletesToRepeat(abandoned *State, formatVersion clusterformat.Version) (descriptions []string) {
+// that s replaces: those that abandoned lacks, and whose condition the next forced generation may be unable to apply.
+// reopenedVersions is the Change.ReopenedDeletes of that generation.
+func (s *State) ListDeletesToRepeat(abandoned *State, formatVersion clusterformat.Version) (descriptions []string, reopenedVersions map[string]uint64) {
+	reopenedVersions = map[string]uint64{}
 	for _, table := range s.ListTables() {
-		other := abandoned.FindTableByUUID(table.Definition.UUID)
+		uuid := table.Definition.UUID
+		other := abandoned.FindTableByUUID(uuid)
 		for _, d := range table.Deletes {
-			isReissued := formatVersion >= clusterformat.Version5 && d.Version > table.Definition.Deletes.FinishedVersion
 			isSame := func(known schema.Delete) bool {
 				return known.Version == d.Version && known.ConditionID == d.ConditionID
 			}
-			if other != nil && d.Expiry == nil && !isReissued && !slices.ContainsFunc(other.Deletes, isSame) {
-				descriptions = append(descriptions, fmt.Sprintf("the DELETE FROM %s with mutation_id %010d", GetName(table.Definition), d.Version))
+			if other == nil || d.Expiry != nil || slices.ContainsFunc(other.Deletes, isSame) {
+				continue
+			}
+			name := fmt.Sprintf("the DELETE FROM %s with mutation_id %010d", GetName(table.Definition), d.Version)
+			if formatVersion < clusterformat.Version5 {
+				descriptions = append(descriptions, fmt.Sprintf("(merges without %s, whose rows can stay; repeat that DELETE)", name))
+			} else if table.Definition.Deletes.HasEnded(d) {
+				descriptions = append(descriptions, fmt.Sprintf("(merges without %s, whose parts go to salvage; after their replay, repeat that DELETE)", name))
+				reopenedVersions[uuid] = cmp.Or(reopenedVersions[uuid], d.Version)
 			}
 		}
 	}
-	return descriptions
+	return descriptions, reopenedVersions
 }
 
 // ResolveDeleteTarget returns the table from which action removes rows, if it names the qualified name.

@@ -19,7 +19,7 @@ func TestForcedGenerationReissuesUnfinishedDeletes(t *testing.T) {
 		}
 		finished, pending := getTable().Deletes[0], getTable().Deletes[1]
 		require.NoError(t, c.executeStep(&FinishDeletes{TableUUID: replacedUUID, Version: finished.Version}))
-		if listed := c.state.ListDeletesToRepeat(earlier, formatVersion); len(listed) != map[bool]int{false: 2, true: 1}[isReissued] {
+		if listed, _ := c.state.ListDeletesToRepeat(earlier, formatVersion); len(listed) != map[bool]int{false: 2, true: 1}[isReissued] {
 			t.Errorf("format version %d: the deletes to repeat are %q, expected those that are not reissued", formatVersion, listed)
 		}
 		forced := &Change{FormatVersion: formatVersion}
