@@ -280,3 +280,21 @@ func TestStepsOfCoordinatorSpillWithManyShards(t *testing.T) {
 		}
 	}
 }
+
+// The states that one group has spilled exceed the limit in total, although its final state fits.
+func TestRepeatedlySpilledGroupKeepsAllRows(t *testing.T) {
+	t.Parallel()
+	node := startCluster(t, 1).nodes["s1r1"]
+	disk := node.attachDisk(1 << 40)
+	const limitBytes = 16 << 20
+	for text, expected := range map[string]string{
+		"SELECT count(), sum(DISTINCT number % 100000) FROM numbers(3000000)":                                                 "3000000\t4999950000\n",
+		"SELECT count(), length(groupUniqArray(number % 100000)) FROM numbers(3000000) GROUP BY number < 3000000 WITH TOTALS": "3000000\t100000\n\n3000000\t100000\n",
+	} {
+		_, initialBytes := disk.GetUsage()
+		actual, _, err := node.runFormatted(fmt.Sprint(text, " SETTINGS max_threads = 1, max_memory_usage = ", limitBytes), "TSV")
+		if _, writtenBytes := disk.GetUsage(); actual != expected || err != nil || writtenBytes == initialBytes {
+			t.Errorf("%s: result %q and error %v after %d spilled bytes, expected %q after some", text, actual, err, writtenBytes-initialBytes, expected)
+		}
+	}
+}

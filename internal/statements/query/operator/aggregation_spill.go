@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 )
 
@@ -21,16 +22,15 @@ const (
 // ErrTableFull says that rows have to be partitioned on disk.
 var ErrTableFull = errors.New("the table exceeds its share of the memory")
 
-// spillPartitions writes the groups of all partitions to disk. Their pending blocks share allocations, so writing only
-// some would free nothing.
-func (a *Aggregation) spillPartitions() error {
+// spillPartitions passes all partitions to spill. Their pending blocks share allocations, so writing only some would free nothing.
+func (a *Aggregation) spillPartitions(spill func(*partition) error) error {
 	first := int(a.moveCount.Add(97))
 	for offset := range partitionCount {
 		p := &a.partitions[(first+offset)%partitionCount]
 		err := func() error {
 			p.mutex.Lock()
 			defer p.mutex.Unlock()
-			return a.spillPartition(p)
+			return spill(p)
 		}()
 		if err != nil {
 			return err
@@ -39,15 +39,20 @@ func (a *Aggregation) spillPartitions() error {
 	return nil
 }
 
-// spillPartition writes the states of p from the oldest to the newest. The caller holds p.mutex.
-func (a *Aggregation) spillPartition(p *partition) error {
+// spillUnlessIndivisible is spillPartition while rows still arrive. It can leave the states in memory.
+func (a *Aggregation) spillUnlessIndivisible(p *partition) error {
 	if p.table != nil && p.table.getGroupCount() == 1 {
 		// One group has to fit in memory at the end. If it keeps growing, it should reach that limit and not fill the disk.
 		if p.indivisibleBytes > a.environment.Memory.GetLimitBytes() {
-			return nil
+			return p.table.updateReservation()
 		}
 		p.indivisibleBytes += int64(a.measureOtherStates(p.table))
 	}
+	return a.spillPartition(p)
+}
+
+// spillPartition writes all states of p, from the oldest to the newest. The caller holds p.mutex.
+func (a *Aggregation) spillPartition(p *partition) error {
 	write := func(block *column.Block) error { return a.file.writeRows(&p.spilled, block) }
 	if p.table != nil {
 		if err := a.emitStates(p.table, write); err != nil {
@@ -111,11 +116,14 @@ type spilledPartition struct {
 // for each worker, and runs as many as the memory allows.
 func (a *Aggregation) visitSpilled(ctx context.Context, partitions []*partition, newVisitor func() partitionVisitor) error {
 	e := a.environment
-	if err := RunWorkers(ctx, e.ThreadCount, func(context.Context, int) error { return a.spillPartitions() }); err != nil {
+	if err := RunWorkers(ctx, e.ThreadCount, func(context.Context, int) error { return a.spillPartitions(a.spillPartition) }); err != nil {
 		return err
 	}
 	largestBytes := 1
 	for _, p := range partitions {
+		if p.table != nil || p.pending != nil { // The visitors read only the disk.
+			return errcode.New(errcode.LogicalError, "a spilled partition of the aggregation still has states in memory")
+		}
 		_, sizeBytes := p.spilled.measureSize()
 		largestBytes = max(largestBytes, sizeBytes)
 	}

@@ -65,7 +65,7 @@ func (a *Aggregation) moveToPartitions(table *groupTable) error {
 		}
 	}
 	if a.environment.Memory.ShouldSpill(0) {
-		return a.spillPartitions()
+		return a.spillPartitions(a.spillUnlessIndivisible)
 	}
 	return nil
 }
@@ -106,7 +106,7 @@ func (a *Aggregation) moveToPartition(p *partition, source *groupTable, ids []ui
 	}
 	p.table.moveGroups(source, ids, a.environment.ThreadCount)
 	if p.table.reservation.shouldSpill(p.table.getSizeBytes()) {
-		return a.spillPartition(p)
+		return a.spillUnlessIndivisible(p)
 	}
 	return p.table.updateReservation()
 }
@@ -164,7 +164,7 @@ func (a *Aggregation) absorbPartition(p *partition, other *Aggregation, source *
 	defer p.mutex.Unlock()
 	p.spilled = append(p.spilled, source.spilled...)
 	if p.table != nil && source.table != nil && p.table.reservation.shouldSpill(p.table.getSizeBytes()+source.table.getSizeBytes()) {
-		if err := a.spillPartition(p); err != nil {
+		if err := a.spillUnlessIndivisible(p); err != nil {
 			return err
 		}
 	}
