@@ -49,6 +49,8 @@ type DrainOptions struct {
 	IsOwnShardOnly bool
 	// SkipsUnavailable asks each shard once, and ignores one that does not answer.
 	SkipsUnavailable bool
+	// ObserveUnavailable, if not nil, replaces the error for a shard that does not answer within the timeout. Its calls can be concurrent.
+	ObserveUnavailable func()
 	// RefusesDetached fails if queued rows are detached, because those are not delivered.
 	RefusesDetached bool
 	// MinimumVersion also includes the inserts that a shard queues until it has logged that table version.
@@ -67,6 +69,10 @@ func (h *Host) DrainQueues(ctx context.Context, table *schema.Table, options Dra
 		poll, err := h.readBacklogsAt(ctx, group, options.MinimumVersion)
 		for startTime := time.Now(); err != nil && !options.SkipsUnavailable; poll, err = h.readBacklogsAt(ctx, group, options.MinimumVersion) {
 			if time.Since(startTime) > backlogReadTimeout || !wait.Sleep(ctx, syncRetryDelay) {
+				if options.ObserveUnavailable != nil && ctx.Err() == nil {
+					options.ObserveUnavailable()
+					return nil
+				}
 				return errcode.New(errcode.Get(err), "%w", &insertqueue.UnknownBacklogError{Shard: group.Shard, Cause: err})
 			}
 		}

@@ -70,7 +70,7 @@ func (g *group) waitForSnapshot(ctx context.Context, options part.ReadOptions) (
 			}
 		}
 		if options.AllowStale || options.AllowStaleWithoutRegistry && g.hasRegistryFault(ctx, minimumFault) {
-			g.readState(func() { snapshot, err = g.createStaleSnapshot(options.MinimumVersion, options.MaximumIndex, selection) })
+			g.readState(func() { snapshot, err = g.createStaleSnapshot(options, selection) })
 			return snapshot, err
 		}
 		if err != nil && time.Since(startedAt) > timeout {
@@ -90,10 +90,10 @@ func (g *group) isAwaitingSlowRegistry() bool {
 	return hasQuorum && g.host.registry.IsSlow()
 }
 
-// createStaleSnapshot returns the local parts for a query that was planned at plannedVersion. If the group has not logged
+// createStaleSnapshot returns the local parts for a query that was planned at options.MinimumVersion. If the group has not logged
 // the columns of that version yet, they come from the catalog, and an added one has its default.
-func (g *group) createStaleSnapshot(plannedVersion, maximumIndex uint64, selection *partitionSelection) (*part.Snapshot, error) {
-	state, committed, table := g.machine.Manifest(), g.machine.GetTable(), g.table
+func (g *group) createStaleSnapshot(options part.ReadOptions, selection *partitionSelection) (*part.Snapshot, error) {
+	state, committed, table, plannedVersion := g.machine.Manifest(), g.machine.GetTable(), g.table, options.MinimumVersion
 	// A power loss can undo the application of the first definition. The catalog's record of the start shows that it is committed.
 	if state.Version == 0 && state.RebuiltIn == 0 && g.machine.IsStarted() && committed.FenceVersion <= plannedVersion && g.machine.CloneJournaledManifest().Version > 0 {
 		if _, err := g.machine.GetReadableIndex(); err != nil {
@@ -111,7 +111,15 @@ func (g *group) createStaleSnapshot(plannedVersion, maximumIndex uint64, selecti
 			table.LastDropVersion = 0
 		}
 	}
-	snapshot, err := g.createSnapshot(manifest.Position{}, part.ReadOptions{MaximumIndex: maximumIndex}, selection, true)
+	missed, err := g.findMissedDrops(options)
+	if err != nil {
+		return nil, err
+	}
+	if missed != nil {
+		table = new(*table)
+		table.LastDropVersion = missed.version
+	}
+	snapshot, err := g.createSnapshotAfterDrops(manifest.Position{}, part.ReadOptions{MaximumIndex: options.MaximumIndex}, selection, true, missed)
 	if err == nil {
 		snapshot.Table, snapshot.Deletes = table, g.createDeletes(table)
 	}
@@ -164,6 +172,11 @@ func (g *group) checkDetachedParts(readableIndex uint64) error {
 
 // createSnapshot runs under the mutex. selection is nil for all partitions.
 func (g *group) createSnapshot(position manifest.Position, options part.ReadOptions, selection *partitionSelection, isStale bool) (*part.Snapshot, error) {
+	return g.createSnapshotAfterDrops(position, options, selection, isStale, nil)
+}
+
+// createSnapshotAfterDrops is createSnapshot with the effect of missed, which can be nil.
+func (g *group) createSnapshotAfterDrops(position manifest.Position, options part.ReadOptions, selection *partitionSelection, isStale bool, missed *missedDrops) (*part.Snapshot, error) {
 	index, err := g.getReadableIndex(position)
 	if err == nil && options.IncludeDetached {
 		err = g.checkDetachedParts(index)
@@ -195,6 +208,9 @@ func (g *group) createSnapshot(position manifest.Position, options part.ReadOpti
 		versions = g.acquireSelectedPartitions(selection, index, options.IncludeDetached)
 	default:
 		versions = g.acquirePartitions(index, options.IncludeDetached)
+	}
+	if missed != nil {
+		versions, isPartial = g.applyMissedDrops(missed, versions, index), true
 	}
 	snapshot.Partitions = make([]*part.Partition, len(versions))
 	for position, version := range versions {

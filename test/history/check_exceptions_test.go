@@ -128,6 +128,9 @@ func TestCheckLimitsEachException(t *testing.T) {
 		}},
 		{"stale before an outage", StaleNeedsOutage, func(e *example) { e.addRead().IsStale = true; e.addStaleRead() }},
 		{"stale after an outage", StaleNeedsOutage, func(e *example) { e.addStaleRead(); e.now += staleReadDelay; e.addRead().IsStale = true }},
+		{"stale replica without a queue", StaleNeedsOutage, func(e *example) { e.addSlowStaleRead(1, false, queueReportTimeout) }},
+		{"stale replica before the timeout of a queue", StaleNeedsOutage, func(e *example) { e.addSlowStaleRead(1, true, queueReportTimeout-1) }},
+		{"stale cluster with a queue", StaleNeedsOutage, func(e *example) { e.addSlowStaleRead(0, true, queueReportTimeout) }},
 		{"stale before a flag", StaleNeedsOutage, func(e *example) { e.addRead().IsStale = true; e.addIdleFault(lostHolder) }},
 		{"stale before the command of a disaster", StaleNeedsOutage, func(e *example) {
 			e.addDataLossFault(lostHolder, func() { e.addRead().IsStale = true }, func() {})
@@ -196,4 +199,9 @@ func TestCompareScriptRows(t *testing.T) {
 			t.Errorf("%s: error %v, expected acceptance: %t", test.name, err, test.isAccepted)
 		}
 	}
+}
+
+func (e *example) addSlowStaleRead(shard int, hasQueue bool, duration time.Duration) {
+	read := e.addRead()
+	read.IsStale, read.Shard, read.End, e.Batches[0].RequestsQueue = true, shard, read.Start+duration, hasQueue
 }

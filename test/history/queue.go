@@ -7,16 +7,19 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/identity"
 )
 
-// This file has the steps and the rules of the insert queue. A read gets no exception for it.
+// This file has the steps and the rules of the insert queue. An unmarked read gets no exception for it.
 
 // Every table that receives tokens has queueClause, except the permanent one with unqueuedTableIndex.
 const (
 	queueClause        = " SETTINGS insert_queue = 1"
 	unqueuedTableIndex = tableCount - 1
+	// queueReportTimeout is how long a read of one replica waits for the queue of another shard, before it is marked stale.
+	queueReportTimeout = 2 * time.Second
 )
 
 // waitForDeliveries returns once no insert from before the call is queued.
@@ -93,6 +96,12 @@ func (r *runner) readRejected(ctx context.Context, source *table) error {
 		}
 		return read.getError()
 	})
+}
+
+// canLackQueueReport reports whether read is of one replica of a table with a queue, and has waited for queueReportTimeout.
+func (c *checker) canLackQueueReport(read *Read) bool {
+	return read.Shard != 0 && read.End-read.Start >= queueReportTimeout &&
+		slices.ContainsFunc(c.history.Batches, func(batch Batch) bool { return batch.Table == read.Table && batch.RequestsQueue })
 }
 
 // canBeQueued reports whether the attempt can have saved batch in another shard than its home.

@@ -217,11 +217,17 @@ func TestOneShardDoesNotAnswerWithoutItsQueuedRows(t *testing.T) {
 	f.startNodes(f.home...)
 	f.node = f.home[0]
 	const selectOwnRows, expectedText = "SELECT count() FROM events SETTINGS read_scope = 'replica'", "can have acknowledged inserts in its queue"
-	f.requireError(client.Request{Query: selectOwnRows}, errcode.AllReplicasAreStale, expectedText)
-	if !f.node.MustExecuteWithRetries(t, client.Request{Query: selectOwnRows + ", fallback_to_stale_replicas_for_distributed_queries = 1"}).Stale {
-		t.Error("the result is not marked stale")
+	const freeze = "ALTER TABLE events FREEZE WITH NAME 'backup'"
+	for _, settings := range []map[string]string{{"select_sequential_consistency": "1"}, {"fallback_to_stale_replicas_for_distributed_queries": "0"}} {
+		f.requireError(client.Request{Query: selectOwnRows, Settings: settings}, errcode.AllReplicasAreStale, expectedText)
+		f.requireError(client.Request{Query: freeze, Settings: settings}, errcode.TooFewLiveReplicas, expectedText)
 	}
-	f.requireError(client.Request{Query: "ALTER TABLE events FREEZE WITH NAME 'backup'"}, errcode.TooFewLiveReplicas, expectedText)
+	for _, statement := range []string{selectOwnRows, selectOwnRows + ", fallback_to_stale_replicas_for_distributed_queries = 1", freeze} {
+		if !f.node.MustExecuteWithRetries(t, client.Request{Query: statement}).Stale {
+			t.Errorf("%s: the result is not marked stale", statement)
+		}
+	}
+	f.requireError(client.Request{Query: "INSERT INTO events " + strings.Replace(selectOwnRows, "count()", "*", 1)}, errcode.AllReplicasAreStale, expectedText)
 	f.startNodes(holders...)
 	f.requireResult(selectOwnRows, "3")
 }

@@ -9,7 +9,6 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/recovery"
 	"lodestone.example/lodestone.git/internal/sql"
@@ -63,7 +62,7 @@ func (x *execution) runBackupCommand(ctx context.Context, statement *sql.AlterTa
 		}
 	}
 	if command.Kind == sql.Freeze {
-		if err := x.waitForQueue(ctx, table, replica.DrainOptions{IsOwnShardOnly: statement.Cluster == "", RefusesDetached: true}); err != nil {
+		if err := x.prepareFreeze(ctx, table, statement.Cluster != ""); err != nil {
 			return err
 		}
 	}

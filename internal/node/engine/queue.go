@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
@@ -12,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/query"
 )
@@ -22,6 +24,24 @@ func (e *Engine) waitForQueue(ctx context.Context, table *schema.Table, options 
 		return err
 	}
 	return e.config.Host.DrainQueues(ctx, table, options)
+}
+
+// prepareFreeze waits for the queued inserts that a FREEZE should have. That of one node does not depend on other shards: if one does
+// not report its queue, the result is marked stale, unless the settings forbid that.
+func (x *execution) prepareFreeze(ctx context.Context, table *schema.Table, isOnCluster bool) error {
+	var isStale atomic.Bool
+	options := replica.DrainOptions{IsOwnShardOnly: !isOnCluster, RefusesDetached: true}
+	if !isOnCluster && x.settings.GetStaleReads() != settings.StaleReadsNever {
+		options.ObserveUnavailable = func() { isStale.Store(true) }
+	}
+	if err := x.waitForQueue(ctx, table, options); err != nil || !isStale.Load() {
+		return err
+	}
+	x.config.Logger.Warn("a FREEZE can lack queued inserts, because another shard does not answer", "table", ddl.GetName(table).String())
+	if x.result.Stale = true; x.session.OnStart != nil {
+		x.session.OnStart(true)
+	}
+	return nil
 }
 
 // executeAfterDeliveries runs a statement of the catalog, once the queues have delivered the inserts that it concerns.

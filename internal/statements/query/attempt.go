@@ -21,15 +21,16 @@ import (
 // attempt runs the fragment of a target on one replica.
 type attempt struct {
 	candidate
-	target      *target
-	ctx         context.Context // It is the lifetime of the attempt, and claim checks it.
-	cancel      context.CancelCauseFunc
-	startTime   time.Time
-	memory      *operator.Memory // Released if the attempt fails.
-	local       *fragmentRun     // Nil for another node. This node's states and streamed rows are not encoded.
-	lease       *lease           // Nil unless the statement can read the table again.
-	bucketLease *lease           // Set if the replica retains its states for an exchange. A failure releases it.
-	ownsLease   bool             // No pinnedState has lease, so a failure releases it.
+	target          *target
+	ctx             context.Context // It is the lifetime of the attempt, and claim checks it.
+	cancel          context.CancelCauseFunc
+	startTime       time.Time
+	memory          *operator.Memory // Released if the attempt fails.
+	local           *fragmentRun     // Nil for another node. This node's states and streamed rows are not encoded.
+	lease           *lease           // Nil unless the statement can read the table again.
+	bucketLease     *lease           // Set if the replica retains its states for an exchange. A failure releases it.
+	isLastCandidate bool             // See fragment.IsLastCandidate.
+	ownsLease       bool             // No pinnedState has lease, so a failure releases it.
 
 	mutex                             sync.Mutex // Guards the fields up to the blank line.
 	status                            fragmentStatus
@@ -50,7 +51,7 @@ type attempt struct {
 
 func (t *target) newAttempt(ctx context.Context, c candidate) *attempt {
 	now := time.Now()
-	a := &attempt{candidate: c, target: t, startTime: now, lastMessageTime: now, lastProgressTime: now}
+	a := &attempt{candidate: c, target: t, startTime: now, lastMessageTime: now, lastProgressTime: now, isLastCandidate: len(t.candidates) == 1}
 	a.ctx, a.cancel = context.WithCancelCause(ctx)
 	a.memory = operator.NewMemory(t.environment.Memory, "", 0)
 	a.file = a.memory.NewTemporaryFile()
@@ -66,6 +67,7 @@ func (t *target) newAttempt(ctx context.Context, c candidate) *attempt {
 func (a *attempt) getFragment() *fragment {
 	f := a.target.fragment
 	f.IsFallback, f.ExpectedState = a.isFallback, a.target.pin.state
+	f.HasRegistryFault, f.IsLastCandidate = a.hasRegistryFault, a.isLastCandidate
 	f.MayRedirect, f.Age = a.mayRedirect, time.Since(f.Session.Admission.arrivalTime)
 	f.RelayedShards, f.Bucket = a.target.relayedShards, a.target.bucket
 	f.Session.CanRestart = f.Session.CanRestart && a.target.canRestart()
@@ -288,6 +290,9 @@ func (a *attempt) holdBlock(sizeBytes int, load func() (encodedBlock, error)) er
 
 // start is called when the replica has opened its snapshot.
 func (a *attempt) start(status fragmentStatus) error {
+	if status.IsStale {
+		a.target.hasStaleShard.Store(true)
+	}
 	if a.target.isStreamed {
 		if err := a.target.markResult(status); err != nil {
 			return err

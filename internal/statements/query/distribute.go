@@ -47,6 +47,8 @@ type distribution struct {
 	// queueCheck can be nil. isWhole says that the targets are all shards, and no relays.
 	queueCheck *queueCheck
 	isWhole    bool
+	// hasStaleShard says that an attempt of some target has opened a stale snapshot.
+	hasStaleShard atomic.Bool
 	// isStreamed says that rows are passed on as they arrive. Otherwise a target's result is held until it is complete.
 	isStreamed bool
 	// isRepeatable says that replicas with the same rows have the same result.

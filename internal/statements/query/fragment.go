@@ -29,6 +29,10 @@ type fragment struct {
 	// IsFallback says that no replica could confirm its data at once. This one answers with stale data if the settings
 	// allow that, and otherwise waits for a leader.
 	IsFallback bool
+	// HasRegistryFault says that another shard has answered the query without a valid registry. See target.retryAsStale.
+	HasRegistryFault bool `cbor:",omitempty"`
+	// IsLastCandidate says that the coordinator has no further replica to ask.
+	IsLastCandidate bool `cbor:",omitempty"`
 	// MayRedirect lets the replica name a faster one, in place of an answer.
 	MayRedirect bool `cbor:",omitempty"`
 	BlockBytes  int  // The size above which the replica divides a block of its result.
@@ -64,8 +68,11 @@ func (f *fragment) getReadOptions() part.ReadOptions {
 		MinimumVersion:            f.Source.Table.Version,
 		WaitForLeader:             f.IsFallback,
 		SelectsRejected:           f.Session.Settings.ReadRejectedInserts,
-		AllowStale:                f.IsFallback && staleReads == settings.StaleReadsAlways,
+		AllowStale:                f.IsFallback && staleReads == settings.StaleReadsAlways || f.HasRegistryFault,
 		AllowStaleWithoutRegistry: f.IsFallback && staleReads == settings.StaleReadsWithoutRegistry,
+	}
+	if f.Source.Scope != plan.ThisNode { // One replica alone is consistent at its own version.
+		options.LastDropVersion, options.AllowsMissingCopy = f.Source.Table.LastDropVersion, f.IsLastCandidate || f.ExpectedState != nil
 	}
 	if f.ExpectedState != nil { // A match needs no confirmation. The fallback lets a replica that is behind catch up.
 		options.MaximumIndex, options.AllowStale = f.ExpectedState.Index, !f.IsFallback

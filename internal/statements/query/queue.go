@@ -172,6 +172,8 @@ func (e *Executor) retryQueueWait(ctx context.Context, s *session, tableUUID str
 		case staleReads == settings.StaleReadsAlways, staleReads == settings.StaleReadsWithoutRegistry &&
 			(e.config.Queue.HasRegistryFault(ctx, tableUUID) || isUnknown && e.hasDamagedHead(ctx, manifest.GroupID{Table: tableUUID, Shard: unknown.Shard})):
 			return true, nil
+		case staleReads == settings.StaleReadsWithoutRegistry && isUnknown && time.Since(startTime) >= unknownBacklogTimeout:
+			return true, nil // Only a read of one replica asks a shard that it does not read. It must not depend on that one.
 		case time.Since(startTime) >= deliveryTimeout, isUnknown && time.Since(startTime) >= unknownBacklogTimeout:
 			return false, errcode.New(errcode.AllReplicasAreStale, "the result would be stale after a wait of %v: %w", time.Since(startTime).Round(time.Second), err)
 		}

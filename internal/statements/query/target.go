@@ -78,9 +78,10 @@ func (d *distribution) getStragglerDelay(median time.Duration, status fragmentSt
 
 // candidate is one way to read a target.
 type candidate struct {
-	nodeName    string
-	isFallback  bool // See fragment.IsFallback.
-	mayRedirect bool // See fragment.MayRedirect.
+	nodeName         string
+	isFallback       bool // See fragment.IsFallback.
+	mayRedirect      bool // See fragment.MayRedirect.
+	hasRegistryFault bool // See fragment.HasRegistryFault.
 }
 
 // target reads the rows of one shard, or of one node, exactly once.
@@ -284,6 +285,7 @@ func (t *target) handleResult(ctx context.Context, a *attempt) (isOver bool, err
 		return true, a.err
 	}
 	t.failures = append(t.failures, fmt.Errorf("%s: %w", a.nodeName, a.err))
+	t.retryAsStale(a)
 	isUnreachable := errors.Is(a.err, errHeartbeatTimeout) || errors.Is(a.err, peer.ErrTransport)
 	if isUnreachable && a.pollStatus().IsStarted {
 		t.lostCount++
@@ -292,6 +294,15 @@ func (t *target) handleResult(ctx context.Context, a *attempt) (isOver bool, err
 		t.candidates = slices.DeleteFunc(t.candidates, func(c candidate) bool { return c.nodeName == a.nodeName })
 	}
 	return false, nil
+}
+
+// retryAsStale asks a replica that could not confirm its data again, last of all, if another shard has found the registry invalid.
+// A replica without its peers cannot see a rollback of etcd to a position that it has not passed.
+func (t *target) retryAsStale(a *attempt) {
+	if a.isFallback && !a.hasRegistryFault && errcode.Is(a.err, errcode.AllReplicasAreStale) && t.hasStaleShard.Load() &&
+		t.session.Settings.GetStaleReads() == settings.StaleReadsWithoutRegistry {
+		t.candidates = append(t.candidates, candidate{nodeName: a.nodeName, isFallback: true, hasRegistryFault: true})
+	}
 }
 
 // isReplicaFailure reports whether another replica can succeed where one returned err.

@@ -127,6 +127,10 @@ type ReadOptions struct {
 	MinimumVersion            uint64 // Lowest acceptable schema.Table.Version.
 	RequiresSalvagedRows      bool   // Refuse a confirmed snapshot while salvage has rows of the shard, pending or held.
 	RequiresRebuiltRows       bool   // Refuse it only while those can be all rows that --from-parts has found.
+	// LastDropVersion, if not 0, is that of the plan. A stale snapshot then shows the drops that the replica has not logged.
+	LastDropVersion uint64
+	// AllowsMissingCopy includes a replacement of which the replica has no new rows.
+	AllowsMissingCopy bool
 	// MaximumIndex, if not 0, omits each file with rows of a later log entry. A merged file can also have earlier rows,
 	// so the caller must check Snapshot.RowDigest.
 	MaximumIndex uint64
