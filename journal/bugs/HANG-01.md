@@ -42,11 +42,23 @@ latency includes retries. This collapse comes from the queries: no partition was
 - 200 dashboard clients on one node get 469 and 532 answers, against 561 and 614. The slowest insert beside them takes 0.1 s, against 7.2 and 4.2.
 - Queries can get code 202. `max_threads` above the core count no longer adds concurrent reads, which was not measured on a cold disk.
 - The part limit can be exceeded by the reservations that are open when it is reached.
-- While one long build runs, the files of later inserts that fail during staging still stay.
 
 **Tests.** `TestOverloadFinishesSomeScansAndRefusesOthers`, `TestShortScanPassesLongAndBlockedOnes`, `TestOnlyLargeScanWaitsForSlot`, `TestOnlyLargeInsertIsThrottled`,
 `TestWriterWaitsForDelayAndRenewsTicket`, and the scenarios `merges-are-behind` and `only-renewed-ticket-lasts`.
-`TestExpectedFailureLongBuildKeepsLaterTicketOpen` shows the ticket that keeps such files.
+
+## Staged files beside a long build
+
+A writer deletes the files of an insert that it refuses. Those of a writer that has died, of an unknown outcome and of an attempt that was repeated waited for the ticket floor, which cannot pass a renewed ticket.
+
+**Fix.** If the oldest ticket has been renewed for 10 s and a later one was abandoned, the leader logs `ClosedTickets`: the next sequence, and the open ones below it. It comes from the same set as the floor, so it is as safe.
+
+**Wrong guess.** The first version did not require a renewal. Seed 190 of `TestGrowthSchedules` then found an idle group that logged the entry, although its oldest ticket was about to expire.
+
+**Options, judged by reading.** A list of the abandoned tickets would grow with the failures, and the open ones are few. A new ticket for the long build would rename files that it is already sending. A call to the replicas would miss one that is down.
+
+**Cost.** A stored field of cluster format version 5, and at most one entry in 10 s. Above 1,024 open tickets, the entry covers those before the 1,025th.
+
+**Test.** The scenario `long-build-keeps-no-abandoned-files`.
 
 ## Repeat after streamed queries kept their slots
 

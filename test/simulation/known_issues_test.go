@@ -4,9 +4,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"lodestone.example/lodestone.git/internal/protocol/replication"
-	"lodestone.example/lodestone.git/internal/protocol/reservation"
 )
 
 func runKnownIssue(t *testing.T, run func(s *script, r1, r2, r3 *node)) {
@@ -15,25 +12,6 @@ func runKnownIssue(t *testing.T, run func(s *script, r1, r2, r3 *node)) {
 	if failure := catchViolation(func() { current.runIn(newWorld(1, profile{isScripted: true})) }); failure != "" {
 		t.Error(failure)
 	}
-}
-
-// A staged file without an entry is deleted only below TicketFloor. It is correct that an abandoned ticket expires beside a renewed one.
-func TestExpectedFailureLongBuildKeepsLaterTicketOpen(t *testing.T) {
-	runKnownIssue(t, func(s *script, r1, _, _ *node) {
-		renewed, abandoned := s.reserveNewBlock("3", false).Ticket, s.reserveNewBlock("3", false).Ticket
-		for start := s.now; s.now < start+3*time.Minute; {
-			s.runFor(reservation.RenewalInterval)
-			s.call(&replication.Request{Renew: &renewed})
-		}
-		if floor := r1.machine.Manifest().TicketFloor; floor > abandoned.Sequence {
-			s.fail("TicketFloor %d during the build, expected at most the %d of the known issue", floor, abandoned.Sequence)
-		}
-		s.call(&replication.Request{Commit: &replication.Commit{Ticket: renewed}})
-		s.runFor(2 * time.Minute)
-		if floor := r1.machine.Manifest().TicketFloor; floor <= abandoned.Sequence {
-			s.fail("TicketFloor %d after the build, expected more than %d", floor, abandoned.Sequence)
-		}
-	})
 }
 
 // No replica has a file of an earlier epoch, so it is correct that the manifest has a bounded size.

@@ -97,6 +97,12 @@ var mutations = []mutation{
 	{"floor-below-open-tickets", "slow-commit", notInSync, []edit{{
 		"protocol/reservation/tickets.go", "floor = min(floor, sequence)", "_ = sequence",
 	}}},
+	{"closed-tickets-omit-open-ones", "long-build-keeps-no-abandoned-files", "the staged files have the tickets", []edit{{
+		"protocol/manifest/closed_tickets.go", "return !isOpen", "return !isOpen || true",
+	}}},
+	{"closed-tickets-free-files", "long-build-keeps-no-abandoned-files", "the staged files have the tickets", []edit{{
+		"protocol/inventory/reconcile.go", "state.MayHaveExpiredFrom(v.firstTicket)", "state.IsExpired(v.firstTicket)",
+	}}},
 	{"commit-needs-open-ticket", "commit-after-ticket-timeout", notInSync, []edit{{
 		"protocol/reservation/commit.go", "\tif reserved == nil {", "if reserved == nil {\nreserved = &reservation{}\n}\nif ticket.Epoch != t.epoch {",
 	}}},

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -16,6 +17,7 @@ var throttleScenarios = []scenario{
 	{name: "table-has-too-many-parts", adjustLimits: useSmallTableLimit, run: runTableHasTooManyParts},
 	{name: "equal-insert-beside-full-partition", adjustLimits: useSmallPartLimit, run: runEqualInsertBesideFullPartition},
 	{name: "only-renewed-ticket-lasts", run: runOnlyRenewedTicketLasts},
+	{name: "long-build-keeps-no-abandoned-files", adjustLimits: useFrequentCheckpoints, run: runLongBuildKeepsNoAbandonedFiles},
 }
 
 // reserveNewBlock reserves a block ID that no insert has.
@@ -119,6 +121,38 @@ func runEqualInsertBesideFullPartition(s *script, r1, r2, r3 *node) {
 		s.runFor(5 * time.Second)
 	}
 	s.checkRepeat(repeated, 2)
+}
+
+// Each of three tickets has a staged file. The writer of the second dies, and the others keep building.
+func runLongBuildKeepsNoAbandonedFiles(s *script, r1, r2, r3 *node) {
+	s.saveNew("3")
+	s.waitForSync(r1, r2, r3)
+	var tickets [3]manifest.Ticket
+	for index := range tickets {
+		tickets[index] = s.reserveNewBlock("3", false).Ticket
+		records, blockID := r1.listPartFiles()[0].records, s.createInsertInto("3").getBlock().ID
+		r2.deliver(r2.process, func() { r2.addStagedBlock(tickets[index], records, blockID) })
+	}
+	renewed := []manifest.Ticket{tickets[0], tickets[2]}
+	for start := s.now; s.now < start+2*time.Minute; {
+		s.runFor(reservation.RenewalInterval)
+		for _, ticket := range renewed {
+			s.call(&replication.Request{Renew: &ticket})
+		}
+	}
+	var stagedTickets []manifest.Ticket
+	for _, staged := range r2.machine.Inventory().ListStagedFiles() {
+		stagedTickets = append(stagedTickets, staged.Ticket)
+	}
+	if !slices.Equal(stagedTickets, renewed) {
+		s.fail("the staged files have the tickets %v, expected %v", stagedTickets, renewed)
+	}
+	for _, ticket := range renewed {
+		if reply := s.call(&replication.Request{Commit: &replication.Commit{Ticket: ticket}}); reply.Outcome != replication.Done {
+			s.fail("the commit of a renewed ticket got %+v", reply)
+		}
+	}
+	s.saveNew("3")
 }
 
 func runOnlyRenewedTicketLasts(s *script, r1, _, _ *node) {

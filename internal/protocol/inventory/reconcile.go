@@ -93,7 +93,7 @@ func cacheBlockWrites(find func(schema.BlockID) ([]manifest.BlockWrite, error)) 
 
 // checkStagedFiles invalidates the partitions with a staged file that is expired, or that can be a missing part.
 func (v *Inventory) checkStagedFiles(state *manifest.Manifest) {
-	isDue := v.isStagedCheckDue && (len(v.incomplete.members) > 0 || state.IsExpired(v.firstTicket))
+	isDue := v.isStagedCheckDue && (len(v.incomplete.members) > 0 || state.MayHaveExpiredFrom(v.firstTicket))
 	if v.isStagedCheckDue = false; !isDue {
 		return
 	}

@@ -13,10 +13,10 @@ func (m *Manifest) Apply(entry *Entry) (changedPartitions []string) {
 	}
 	if entry.Position.Epoch != m.Head.Position.Epoch {
 		m.Epochs = append(m.Epochs, entry.Position)
-		m.TicketFloor = 0
+		m.TicketFloor, m.ClosedTickets = 0, nil
 	}
 	m.Head, m.Progress = entry.Head(), entry.Progress
-	m.TicketFloor = max(m.TicketFloor, entry.Expire)
+	m.applyTicketLimits(entry)
 	m.advanceInsertClock(entry)
 	changedPartitions = m.applyVersion1(entry.version1)
 	return append(m.applyContent(entry), changedPartitions...)

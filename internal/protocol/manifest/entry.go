@@ -16,7 +16,7 @@ type Entry struct {
 	// Progress is what the leader last knew of each replica. A later leader takes its merge barriers from it.
 	Progress [topology.ReplicaCount]Progress `cbor:"4,keyasint"`
 
-	// At most one of the following is set. An entry without any confirms the leader, or only raises Expire.
+	// At most one of the following is set. An entry without any confirms the leader, or only closes tickets.
 	EpochStart *EpochStart `cbor:"5,keyasint,omitempty"`
 	Insert     *Insert     `cbor:"6,keyasint,omitempty"`
 	Merge      *Range      `cbor:"7,keyasint,omitempty"`
@@ -29,6 +29,8 @@ type Entry struct {
 
 	// Expire states that no ticket of this epoch with a lower sequence will be logged after this entry.
 	Expire uint64 `cbor:"11,keyasint,omitempty"`
+	// ClosedTickets extends Expire.
+	ClosedTickets *ClosedTickets `cbor:"130,keyasint,omitempty"`
 	// ClockSeconds is InsertClock.Seconds at the proposal. It is 0 in an epoch start, and in an entry from before this field.
 	ClockSeconds uint64 `cbor:"13,keyasint,omitempty"`
 	// Refusal is added to Summary.Refusals.

@@ -140,6 +140,8 @@ type Summary struct {
 	DeletedAt uint64 `cbor:"90,keyasint,omitempty"`
 	// IndexedAt is the index of the change with IndexParts, or 0.
 	IndexedAt uint64 `cbor:"110,keyasint,omitempty"`
+	// ClosedTickets is the last one in the epoch of Head, until TicketFloor has passed it.
+	ClosedTickets *ClosedTickets `cbor:"130,keyasint,omitempty"`
 	// Deliveries has the last of each shard. It is replaced, not modified.
 	Deliveries []Delivery `cbor:"80,keyasint,omitempty"`
 }
@@ -182,7 +184,7 @@ func (m *Manifest) Excludes(position Position) bool {
 // IsExpired reports whether no later entry can log the parts staged under ticket.
 func (m *Manifest) IsExpired(ticket Ticket) bool {
 	epoch := m.Head.Position.Epoch
-	return ticket.Epoch < epoch || ticket.Epoch == epoch && ticket.Sequence < m.TicketFloor
+	return ticket.Epoch < epoch || ticket.Epoch == epoch && (ticket.Sequence < m.TicketFloor || m.ClosedTickets.contains(ticket.Sequence))
 }
 
 // GetReindexIndex returns the index of the last entry that made the replicas read block IDs from part files, or 0.

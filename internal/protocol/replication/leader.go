@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -271,6 +272,11 @@ func (g *Group) tickLeader() {
 	if l.handover == nil && l.isServing() && !g.isRegistryUnreachable() {
 		if l.tickets.ReleaseOverdue(now) {
 			g.propose(&manifest.Entry{}, waiter{})
+		}
+		if g.config.FormatVersion.Get() >= clusterformat.Version5 {
+			if closed := l.tickets.TakeClosedTickets(now); closed != nil {
+				g.propose(&manifest.Entry{ClosedTickets: closed}, waiter{})
+			}
 		}
 		g.logRejoinedReplicas()
 		g.planMerges()

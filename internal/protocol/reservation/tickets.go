@@ -4,6 +4,7 @@ package reservation
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,13 +16,16 @@ import (
 )
 
 const (
-	// ticketTimeout bounds the time from a reservation or its renewal to its commit. The ticket is then released by a log
-	// entry. Until then it keeps the staged files of every later ticket that was refused.
+	// ticketTimeout bounds the time from a reservation or its renewal to its commit. The ticket is then released by a log entry.
 	ticketTimeout = time.Minute
 	// RenewalInterval is how often a writer renews its ticket.
 	RenewalInterval = 5 * time.Second
 	// expireInterval paces the entries that only release tickets.
 	expireInterval = time.Second
+	// closeInterval is how long an open ticket keeps the staged files of later ones that were abandoned, at least. It is twice that at most.
+	closeInterval = 10 * time.Second
+	// maxListedTickets bounds manifest.ClosedTickets.OpenSequences.
+	maxListedTickets = 1024
 )
 
 // Shard is what the leader knows at one request.
@@ -66,6 +70,10 @@ type Tickets struct {
 	loggedFloor                            uint64
 	expiredAt                              time.Duration
 	throttledUntil, backfillThrottledUntil time.Duration // When the next throttled insert may start.
+	// checkedFloor was the floor at checkedAt. hasUnlistedRelease says that a ticket was abandoned after the last manifest.ClosedTickets.
+	checkedFloor       uint64
+	checkedAt          time.Duration
+	hasUnlistedRelease bool
 	// salvageLookupSequence is that of the last SalvageLookup, or 0.
 	salvageLookupSequence uint64
 }
@@ -120,7 +128,7 @@ func (t *Tickets) Release(ticket manifest.Ticket) {
 
 func (t *Tickets) releaseSequence(sequence uint64) {
 	delete(t.open, sequence)
-	t.abandonedBelow = max(t.abandonedBelow, sequence+1)
+	t.abandonedBelow, t.hasUnlistedRelease = max(t.abandonedBelow, sequence+1), true
 }
 
 // GetFloor returns the lowest ticket that can still be committed. Every entry carries it.
@@ -154,6 +162,27 @@ func (t *Tickets) ReleaseOverdue(now time.Duration) bool {
 		}
 	}
 	return t.abandonedBelow > t.loggedFloor && t.GetFloor() > max(t.loggedFloor, 1)
+}
+
+// TakeClosedTickets returns nil unless a ticket that has been open for closeInterval, and was renewed meanwhile, keeps the staged files of abandoned ones.
+// The caller must propose the result.
+func (t *Tickets) TakeClosedTickets(now time.Duration) *manifest.ClosedTickets {
+	if now-t.checkedAt < closeInterval {
+		return nil
+	}
+	previousTime, previousFloor := t.checkedAt, t.checkedFloor
+	if t.checkedAt, t.checkedFloor = now, t.GetFloor(); !t.hasUnlistedRelease || t.checkedFloor != previousFloor || t.abandonedBelow <= t.checkedFloor {
+		return nil
+	}
+	if oldest := t.open[t.checkedFloor]; oldest == nil || oldest.deadline <= previousTime+ticketTimeout { // It is not renewed, so the floor will rise.
+		return nil
+	}
+	closed := &manifest.ClosedTickets{EndSequence: t.lastSequence + 1, OpenSequences: slices.Sorted(maps.Keys(t.open))}
+	if len(closed.OpenSequences) > maxListedTickets {
+		closed.EndSequence, closed.OpenSequences = closed.OpenSequences[maxListedTickets], closed.OpenSequences[:maxListedTickets]
+	}
+	t.hasUnlistedRelease = closed.EndSequence < t.abandonedBelow
+	return closed
 }
 
 // AddProposal takes each entry that the leader proposes. clock is that of the last applied one.
@@ -206,5 +235,5 @@ func (t *Tickets) WithdrawProposals(entries []*manifest.Entry) {
 	for _, entry := range entries {
 		t.RemoveProposal(entry)
 	}
-	t.abandonedBelow, t.loggedFloor = t.lastSequence+1, 0
+	t.abandonedBelow, t.loggedFloor, t.hasUnlistedRelease = t.lastSequence+1, 0, true
 }
