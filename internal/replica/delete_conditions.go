@@ -27,8 +27,9 @@ import (
 
 const (
 	// conditionsDirectory is in the directory of a table.
-	conditionsDirectory  = "deletes"
-	conditionCallTimeout = 5 * time.Second
+	conditionsDirectory     = "deletes"
+	conditionCallTimeout    = 5 * time.Second
+	conditionDiscardTimeout = time.Second
 	// ConditionLifetime is how long a condition is kept although the catalog has no DELETE for it. The statement must end well before.
 	ConditionLifetime = 30 * time.Minute
 )
@@ -38,6 +39,8 @@ type conditionRequest struct {
 	Table   string
 	ID      string
 	Content []byte
+	// IsDiscarded says that the statement of the condition with ID has failed without effect. v0.4 ignores it.
+	IsDiscarded bool `cbor:",omitempty"`
 }
 
 // conditionMethod answers with the content, which is empty if the replica lacks it.
@@ -50,6 +53,8 @@ type conditionCache struct {
 	// erased has the conditionKey of each condition that no replica of the shard had. Without it, each old file would ask them for each one.
 	erased sync.Map
 	loads  singleflight.Group
+	// discarded maps the ID of each condition that need not outlast ConditionLifetime to the time of that request. The file can arrive later.
+	discarded sync.Map
 }
 
 // compiledCondition takes rows with the column types of one fenceVersion.
@@ -70,6 +75,11 @@ func (h *Host) handleCondition(ctx context.Context, request *conditionRequest) (
 		return nil, err
 	}
 	content = new([]byte)
+	if request.IsDiscarded {
+		g.conditions.discarded.Store(request.ID, time.Now())
+		wait.Wake(g.deletes.wakeup)
+		return content, nil
+	}
 	return content, g.tasks.run(ctx, func(ctx context.Context) (err error) {
 		if request.Content != nil {
 			if err := h.waitForConditionMemory(ctx, int64(len(request.Content))); err != nil {
@@ -115,6 +125,36 @@ func (h *Host) StoreCondition(ctx context.Context, table *schema.Table, content 
 		return errcode.New(errcode.TableIsReadOnly, "nothing was deleted, because fewer than two replicas of shard %d have stored the condition: %v", index+1, failures[0])
 	})
 	return conditionstore.ComputeID(content), cmp.Or(errs...)
+}
+
+// DiscardCondition makes the replicas of table erase a condition whose statement cannot take effect any more. One that does not
+// answer erases it after ConditionLifetime.
+func (h *Host) DiscardCondition(ctx context.Context, table *schema.Table, id string) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), conditionDiscardTimeout)
+	defer cancel()
+	nodes := slices.DeleteFunc(h.config.Topology.ListNodes(), func(node topology.Node) bool { return node.Shard > table.ShardCount })
+	wait.RunAll(len(nodes), len(nodes), func(index int) error {
+		_, err := conditionMethod.Call(ctx, h.config.PeerClient, nodes[index].Name, &conditionRequest{Table: table.UUID, ID: id, IsDiscarded: true})
+		return err
+	})
+}
+
+// findUnlistedCondition returns the time of the oldest condition that no delete of the catalog has, or the zero time.
+func (g *group) findUnlistedCondition() (oldestTime time.Time, _ error) {
+	var catalog *manifest.Table
+	if g.readState(func() { catalog = g.machine.GetTable() }); catalog == nil {
+		return oldestTime, nil
+	}
+	writeTimes, err := g.conditions.files.ListWriteTimes()
+	for _, d := range catalog.Deletes {
+		delete(writeTimes, d.ConditionID)
+	}
+	for _, writeTime := range writeTimes {
+		if oldestTime.IsZero() || writeTime.Before(oldestTime) {
+			oldestTime = writeTime
+		}
+	}
+	return oldestTime, err
 }
 
 // createDeletes returns the deletes of the files for a reader with table, or nil. It runs under the mutex.
@@ -351,13 +391,20 @@ func (g *group) eraseConditions(ctx context.Context) error {
 		}
 		return true
 	})
+	g.conditions.discarded.Range(func(id, requestTime any) bool {
+		if time.Since(requestTime.(time.Time)) > ConditionLifetime {
+			g.conditions.discarded.Delete(id)
+		}
+		return true
+	})
 	err := g.conditions.files.RemoveUnneeded(func(id string, age time.Duration) bool {
 		for _, d := range slices.Backward(catalog.Deletes) {
 			if d.ConditionID == id {
 				return d.Version > getState().FinishedVersion || deletion.IsConditionNeeded(d, getState(), getRetainedVersion())
 			}
 		}
-		return age < ConditionLifetime || !isConfirmed()
+		_, isDiscarded := g.conditions.discarded.Load(id)
+		return age < ConditionLifetime && !isDiscarded || !isConfirmed()
 	})
 	return errors.Join(err, retainedError)
 }

@@ -77,7 +77,7 @@ type DeleteStatus struct {
 	// OlderFileCount counts the files of backups, and those that are set aside, which can have its rows. OlderPath is one of them.
 	OlderFileCount int
 	OlderPath      string
-	Failure        string // Of the last pass while it is unfinished, or about the rows that it has kept.
+	Failure        string // Of the last pass while it is unfinished, or about the rows or the condition that remain.
 	FailureTime    time.Time
 }
 
@@ -95,7 +95,8 @@ func (h *Host) ListDeletes(tableUUID string, deletes []schema.Delete, finishedVe
 	outside, outsideError := g.listOutsideFiles()
 	slices.SortFunc(outside, func(a, b outsideFile) int { return cmp.Compare(a.appliedVersion, b.appliedVersion) })
 	lastFailure := cmp.Or(g.deletes.lastFailure.Load(), &failure{})
-	if err := cmp.Or(listError, outsideError); err != nil {
+	unlistedTime, conditionError := g.findUnlistedCondition()
+	if err := cmp.Or(listError, outsideError, conditionError); err != nil {
 		lastFailure = new(failure{}.record(err))
 	}
 	for _, d := range deletes {
@@ -119,6 +120,10 @@ func (h *Host) ListDeletes(tableUUID string, deletes []schema.Delete, finishedVe
 		}
 		if record, hasKeptRows := g.failedRows.find(d.ConditionID, 0); hasKeptRows && status.Failure == "" {
 			status.Failure, status.FailureTime = record.describeKeptRows(), time.Unix(record.UnixTime, 0)
+		}
+		if status.IsFinished && d.Expiry == nil && status.Failure == "" && !unlistedTime.IsZero() && unlistedTime.Unix() <= d.UnixTime {
+			status.FailureTime, status.Failure = unlistedTime, "this node has the condition of an earlier DELETE that has not taken effect, until "+
+				unlistedTime.Add(ConditionLifetime).UTC().Format(time.DateTime)+" UTC"
 		}
 		statuses = append(statuses, status)
 	}

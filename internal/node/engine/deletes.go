@@ -115,10 +115,14 @@ func (x *execution) commitDelete(ctx context.Context, planned *ddl.DeleteRows, c
 	} else if err != nil {
 		return errcode.New(errcode.TableIsReadOnly, "nothing was deleted: %v", err)
 	}
-	if planned.Delete.ConditionID, err = x.config.Host.StoreCondition(ctx, planned.Definition, condition); err != nil {
-		return err
+	if planned.Delete.ConditionID, err = x.config.Host.StoreCondition(ctx, planned.Definition, condition); err == nil {
+		err = x.changeCatalog(ctx, planned)
 	}
-	if err := x.changeCatalog(ctx, planned); err != nil {
+	if err != nil {
+		// Only these codes promise that the statement has no effect. Without its condition, a committed delete would stop all reads.
+		if slices.Contains([]errcode.Code{errcode.TableIsReadOnly, errcode.TooManyParts, errcode.MetadataMismatch}, errcode.Get(err)) {
+			x.config.Host.DiscardCondition(ctx, planned.Definition, planned.Delete.ConditionID)
+		}
 		return err
 	}
 	if err := x.backups.RecordDeletes(ctx, planned.Definition.UUID); err != nil {

@@ -67,14 +67,25 @@ func (s *Store) MeasureFile(id string) (sizeBytes int64) {
 	return 0
 }
 
-// RemoveUnneeded deletes each file for which isNeeded is false. It also passes the temporary files that a crash has left.
-func (s *Store) RemoveUnneeded(isNeeded func(id string, age time.Duration) bool) error {
+// ListWriteTimes returns the modification time of each file, by name. It includes the temporary files that a crash has left.
+func (s *Store) ListWriteTimes() (map[string]time.Time, error) {
 	names, err := s.listNames()
-	hasRemoved := false
+	writeTimes := make(map[string]time.Time, len(names))
 	for _, name := range names {
-		path := s.FS.PathJoin(s.Directory, name)
-		if info, statError := s.FS.Stat(path); statError == nil && !isNeeded(name, time.Since(info.ModTime())) {
-			err, hasRemoved = errors.Join(err, s.FS.RemoveAll(path)), true
+		if info, statError := s.FS.Stat(s.FS.PathJoin(s.Directory, name)); statError == nil {
+			writeTimes[name] = info.ModTime()
+		}
+	}
+	return writeTimes, err
+}
+
+// RemoveUnneeded deletes each file of ListWriteTimes for which isNeeded is false.
+func (s *Store) RemoveUnneeded(isNeeded func(id string, age time.Duration) bool) error {
+	writeTimes, err := s.ListWriteTimes()
+	hasRemoved := false
+	for name, writeTime := range writeTimes {
+		if !isNeeded(name, time.Since(writeTime)) {
+			err, hasRemoved = errors.Join(err, s.FS.RemoveAll(s.FS.PathJoin(s.Directory, name))), true
 		}
 	}
 	if hasRemoved {
