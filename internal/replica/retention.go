@@ -10,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/deletion"
 	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -19,6 +20,8 @@ import (
 
 const (
 	ttlInterval = 10 * time.Second
+	// maximumDropAttempts bounds the proposals for one search of expired parts. DDL between its confirmation and its entry outdates one.
+	maximumDropAttempts = 10
 	// expiryGroupSize is the number of adjacent partitions that share one analysis of the TTL, which takes about 25 µs.
 	expiryGroupSize = 64
 	// sweepInterval paces the deletion of block IDs whose rows have all been dropped. Each step covers the IDs with one
@@ -88,22 +91,53 @@ func (g *group) dropExpiredParts(ctx context.Context) (readError, err error) {
 	defer snapshot.Release()
 	checked := g.expiryChecker.listExpiredFiles(ctx, snapshot, layout, now.Unix(), keepsDeletedInserts)
 	g.workFailures.record(rowExpiryWork, checked.rowError)
-	handles := g.keepArchivedFiles(snapshot.Table, checked.files)
-	if len(handles) == 0 {
-		return checked.readError, nil
+	for range maximumDropAttempts {
+		if err = g.dropExaminedParts(ctx, snapshot.Table, checked.files); !errors.Is(err, errDropOutdated) {
+			return checked.readError, err
+		}
+	}
+	return checked.readError, nil
+}
+
+var errDropOutdated = errors.New("the table has changed before the drop of its expired parts")
+
+// dropExaminedParts drops files, which have expired under the definition examined. The search can outlast any number of deletes,
+// so those must not void it.
+func (g *group) dropExaminedParts(ctx context.Context, examined *schema.Table, files []*part.File) error {
+	if files = g.keepArchivedFiles(examined, slices.Clone(files)); len(files) == 0 {
+		return nil
+	}
+	// A REMOVE TTL can be committed and not logged here yet, and a diverged catalog must delete nothing.
+	confirmed, err := g.host.confirmTable(ctx, g.id.Table)
+	if err != nil || confirmed.IsTTLSuspended {
+		return err
+	}
+	if confirmed.Version != examined.Version {
+		waitContext, cancel := context.WithTimeout(ctx, leaderTimeout)
+		defer cancel()
+		var logged *schema.Table
+		_ = g.waitForState(waitContext, func() bool { logged = g.table; return logged == nil || logged.Version >= confirmed.Version })
+		if logged == nil || logged.Version != confirmed.Version {
+			return errDropOutdated
+		}
+		if !deletion.KeepsExpiredParts(examined, logged, confirmed.ListOperationsAfter(examined.Version)) {
+			return nil
+		}
+		if files = g.keepArchivedFiles(logged, files); len(files) == 0 {
+			return nil
+		}
 	}
 	var expired []manifest.Range
-	for _, handle := range handles {
+	for _, handle := range files {
 		file, _ := inventory.ParseFileName(g.files.FS.PathBase(handle.Path()))
 		expired = append(expired, manifest.Range{Partition: file.Partition, Min: file.Min, Max: file.Max})
 	}
-	// A REMOVE TTL can be committed and not logged here yet, and a diverged catalog must delete nothing.
-	if table, err := g.host.confirmTable(ctx, g.id.Table); err != nil || table.Version != snapshot.Table.Version || table.IsTTLSuspended {
-		return checked.readError, err
-	}
 	g.logger.Info("dropping parts whose TTL has passed", "count", len(expired))
-	_, err = g.submit(ctx, &replication.Request{Drop: &replication.Drop{Parts: expired, Version: snapshot.Table.Version}})
-	return checked.readError, err
+	reply, err := g.submit(ctx, &replication.Request{Drop: &replication.Drop{Parts: expired, Version: confirmed.Version}})
+	if reply.Outcome == replication.Outdated {
+		return errDropOutdated
+	}
+	return err
 }
 
 // selectExpiringPartitions omits the groups of partitions whose key bounds show that no row expires until endTime, which is soon.

@@ -70,3 +70,16 @@ func TestReopenKeepsFinishedVersionBelowPendingDeletes(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyDeletesKeepExpiredParts(t *testing.T) {
+	earlier, later := &schema.Table{Version: 2, TTL: "time"}, schema.Table{Version: 4, TTL: "time", Deletes: schema.Deletes{FinishedVersion: 3}}
+	if !KeepsExpiredParts(earlier, &later, []manifest.PartitionOperation{{Kind: manifest.DeleteRows}}) {
+		t.Error("a DELETE voids the search for expired parts")
+	}
+	if KeepsExpiredParts(earlier, &later, []manifest.PartitionOperation{{Kind: manifest.DetachPartition}}) {
+		t.Error("a part can be dropped after its detach")
+	}
+	if later.TTL = ""; KeepsExpiredParts(earlier, &later, nil) {
+		t.Error("a part can be dropped after REMOVE TTL")
+	}
+}
