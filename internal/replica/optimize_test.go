@@ -12,6 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/mergeplan"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica"
+	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
 
@@ -85,5 +86,22 @@ func TestOptimizeNamesTheAbsentReplica(t *testing.T) {
 	s.Start(absent)
 	s.Sync()
 	s.Optimize()
+	requireOnePartInEachPartition(t, s)
+}
+
+func TestOptimizeDoesNotWaitForReplicaThatIsAssumedLost(t *testing.T) {
+	t.Parallel()
+	s := createUnmergedShard(t, mergeplan.Policy{}, 1)
+	s.SetComment("this entry records the positions of the replicas")
+	s.Sync()
+	s.Stop(0, 1)
+	s.Replicas[1].Disk = shardtest.NewDisk()
+	s.WipeRegistry()
+	s.Start(1)
+	s.Restore(shard.RestoreOptions{AssumeLost: []string{s.Replicas[0].Name}})
+	s.Insert(1)
+	s.Optimize()
+	s.Start(0)
+	s.Sync()
 	requireOnePartInEachPartition(t, s)
 }

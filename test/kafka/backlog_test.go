@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
@@ -75,4 +76,19 @@ func TestBacklogLargerThanMemoryIsStored(t *testing.T) {
 		"CREATE MATERIALIZED VIEW events ORDER BY (p, o) AS SELECT body, _partition AS p, _offset AS o FROM events_queue")
 	f.waitFor("SELECT count(), uniqExact(p, o) FROM events", fmt.Sprintf("%[1]d %[1]d", partitionCount*messageCount))
 	f.waitFor("SELECT DISTINCT state FROM "+consumers, "current")
+}
+
+// Inserts have 64 MiB here. The first batch needs over half of that, and the second more than all.
+func TestLargeBatchOfProducerIsStoredOrNamesMemory(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{Configure: func(c *config.Config) { c.Limits.MemoryMiB = 256 }})
+	events := f.createTopic("events", 1, map[string]string{"max.message.bytes": "67108864"},
+		kgo.ProducerBatchCompression(kgo.ZstdCompression()), kgo.ProducerBatchMaxBytes(64<<20), kgo.ProducerLinger(time.Minute))
+	events.consumeIDs()
+	events.Client.Produce(t.Context(), kgo.SliceRecord(fmt.Appendf(nil, `{"id":%d}`, events.lastID.Add(1))), nil)
+	require.NoError(t, events.Client.Flush(t.Context())) // The producer then knows its partition, and fills one batch for each call.
+	events.sendNumbered(0, 150_000, kafkaload.Plain)
+	events.waitForAllIDs()
+	events.sendNumbered(0, 400_000, kafkaload.Plain)
+	require.Contains(t, f.waitForPause("raise limits.memory_mib").Description, "the batch with the offsets 150001 to 550000 cannot be read")
 }

@@ -23,6 +23,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/node/server/admin"
 	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
 const wrongPassword = "a-wrong-password-that-must-stay-out-of-logs"
@@ -76,6 +77,7 @@ func TestSecureCluster(t *testing.T) {
 			auth.ReadWrite: {"INSERT INTO " + table + " VALUES ('2027-04-01', 1)", "INSERT INTO " + table + " SELECT toDate('2027-04-01'), 2"},
 			auth.Admin: {"CREATE DATABASE IF NOT EXISTS other", "DROP TABLE IF EXISTS ads.absent", "ALTER TABLE " + table + " DROP PARTITION 20270401",
 				"SYSTEM RESTORE REPLICA " + table, "SYSTEM START MERGES " + table, "OPTIMIZE TABLE " + table, "ALTER TABLE " + table + " FREEZE WITH NAME 'copy'",
+				"INSERT INTO " + table + " SETTINGS insert_stream = '" + ddl.MakeKafkaStreamName("main/events", "id", 0) + "', insert_stream_to = 1 VALUES ('2027-04-01', 3)",
 				"POST " + admin.RestorePath, "POST " + admin.SalvagePath, "GET /debug/pprof/", "GET /debug/pprof/heap"},
 		} {
 			for connection, role := range clients {

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"slices"
 
+	"lodestone.example/lodestone.git/internal/config/auth"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
 )
 
@@ -51,6 +53,11 @@ func (x *execution) beginInsert(ctx context.Context, statement *sql.Insert) (ins
 	}
 	if options.IsCounted = x.settings.InsertViewMode == "skip"; options.IsCounted && statement.Select == nil {
 		return nil, errcode.New(errcode.BadArguments, "insert_view_mode = 'skip' is only for INSERT ... SELECT; load the rows into another table, and copy them from there")
+	}
+	if ddl.IsKafkaStreamName(options.Stream.Name) { // The consumer would skip the offsets of the batch, as after SKIP STREAM.
+		if err := x.session.User.RequireRole(auth.Admin, "an insert into the stream of a Kafka view"); err != nil {
+			return nil, err
+		}
 	}
 	if statement.Select != nil {
 		source := *statement.Select

@@ -206,6 +206,9 @@ func (g *Group) splitRuns(partition *manifest.Partition, isForced bool) [][]mani
 	var barriers []uint64
 	var excluded []manifest.Range
 	for replica, progress := range l.followers {
+		if isForced && g.isAssumedLost(replica) {
+			continue
+		}
 		barriers = append(barriers, progress.known.Held, progress.known.Journaled)
 		if replica != g.config.Replica && (isNearPartLimit || !g.isResponsive(replica)) {
 			continue

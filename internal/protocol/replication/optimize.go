@@ -32,6 +32,7 @@ func (g *Group) explainUnmerged(partition *manifest.Partition, index uint64) Rep
 	for replica, progress := range g.leadership.followers {
 		isResponsive := g.isResponsive(replica)
 		switch {
+		case g.isAssumedLost(replica):
 		case progress.known.Held >= lastBlock && (!isResponsive || progress.report.Match >= lastBlock):
 		case isResponsive && progress.report.Impairment < missingParts:
 			return Reply{IsPending: true}
@@ -43,6 +44,11 @@ func (g *Group) explainUnmerged(partition *manifest.Partition, index uint64) Rep
 		return refuse(errcode.Unfinished, "%s, because no merge spans rows that --void-missing has given up", result)
 	}
 	return refuse(errcode.Unfinished, "%s, because a merge of them would exceed the size limit of a part", result)
+}
+
+// isAssumedLost reports whether replica has been absent since a forced restore. It may never return, so OPTIMIZE ignores its position.
+func (g *Group) isAssumedLost(replica int) bool {
+	return !g.isResponsive(replica) && g.leadership.followers[replica].known.Journaled < g.manifest.GetForcedIndex()
 }
 
 // FormatLaggingReplica returns the end of the refusal of an Optimize that has merged all that a replica's position allows.

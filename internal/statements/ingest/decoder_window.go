@@ -2,14 +2,19 @@ package ingest
 
 import "context"
 
+// ReserveRetained sets the charge for input that stays in memory while several batches are decoded from it. It does not wait.
+func (a *Admission) ReserveRetained(totalBytes int64) error {
+	a.windowBytes = totalBytes
+	return a.updateMemory()
+}
+
 // ReserveWindow sets the charge for the buffers of the insert's decompressor to totalBytes. The first call precedes
 // all decoding, and waits for memory as Admit does.
 func (a *Admission) ReserveWindow(totalBytes int64) error {
-	isFirstWindow := a.windowBytes == 0
-	a.windowBytes = totalBytes
-	if !isFirstWindow || totalBytes <= readerOverheadBytes {
-		return a.updateMemory()
+	if a.windowBytes != 0 || totalBytes <= readerOverheadBytes {
+		return a.ReserveRetained(totalBytes)
 	}
+	a.windowBytes = totalBytes
 	if totalBytes > maxLiveInsertBytes*expansionFactor {
 		a.moveToBulkLane()
 	}

@@ -69,13 +69,14 @@ func (b *batchBuilder) appendRange(ctx context.Context, fetched *fetchedRange, a
 	if b.decoder, err = format.NewMessageDecoder(b.settings.Format, options); err != nil {
 		return err
 	}
-	return b.brokers.visitChunks(b.partition, fetched, func(records []*kgo.Record, sizeBytes int) error {
+	reserve := func(sizeBytes int) error {
 		admission.DiscardPending()
-		err := admission.ReserveDecompressed(fetched.wireBytes + sizeBytes)
-		if err == nil {
-			// A message that ended the process would end that of each replica in turn.
-			err = operator.CatchPanic(func() error { return b.appendMessages(ctx, records) })
-		}
+		return admission.ReserveRetained(int64(fetched.wireBytes + sizeBytes))
+	}
+	defer func() { _ = admission.ReserveRetained(0) }() // A smaller charge cannot fail.
+	return b.brokers.visitChunks(b.partition, fetched, reserve, func(records []*kgo.Record) error {
+		// A message that ended the process would end that of each replica in turn.
+		err := operator.CatchPanic(func() error { return b.appendMessages(ctx, records) })
 		if _, isLocated := errors.AsType[*badMessageError](err); err == nil || isLocated || ctx.Err() != nil || errcode.IsRetryable(err) || len(records) == 0 {
 			return err
 		}

@@ -12,6 +12,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 const (
@@ -89,8 +91,9 @@ func (e *damagedBatchError) Error() string {
 	return fmt.Sprintf("the batch with the offsets %d to %d cannot be read: %v", e.offset, e.endOffset-1, e.cause)
 }
 
-// visitChunks passes the committed messages of fetched to visit, in order. visit must not retain them. sizeBytes is their memory.
-func (c *brokerClient) visitChunks(partition partitionMetadata, fetched *fetchedRange, visit func(records []*kgo.Record, sizeBytes int) error) error {
+// visitChunks passes the committed messages of fetched to visit, in order. visit must not retain them. reserve gets the memory
+// of each chunk first. If it refuses that permanently, the last batch of the chunk cannot be read, and no message is to blame.
+func (c *brokerClient) visitChunks(partition partitionMetadata, fetched *fetchedRange, reserve func(sizeBytes int) error, visit func([]*kgo.Record) error) error {
 	chunk := chunkPool.Get().(*recordChunk)
 	defer func() { chunk.reset(); chunk.client = nil; chunkPool.Put(chunk) }()
 	chunk.client = c
@@ -102,12 +105,26 @@ func (c *brokerClient) visitChunks(partition partitionMetadata, fetched *fetched
 		Offset: int64(fetched.From), IsolationLevel: kgo.ReadCommitted(), KeepControlRecords: true, Topic: partition.topic, Pools: []kgo.Pool{chunk},
 	}
 	for index, batch := range fetched.batches {
-		const producerIDAt = 43
+		const producerIDAt, recordCountAt = 43, 57
+		firstOffset := uint64(options.Offset)
+		reserveChunk := func() error {
+			err := reserve(chunk.sizeBytes)
+			if err != nil && !errcode.IsRetryable(err) {
+				return &damagedBatchError{firstOffset, batch.endOffset, fmt.Errorf("its messages need at least %d MiB at once; raise limits.memory_mib", chunk.sizeBytes>>20)}
+			}
+			return err
+		}
+		// The messages are allocated together, so those of a large batch are reserved before that.
+		if chunk.sizeBytes += len(batch.data) + int(binary.BigEndian.Uint32(batch.data[recordCountAt:]))*recordOverheadBytes; chunk.sizeBytes >= chunkBytes {
+			if err := reserveChunk(); err != nil {
+				return err
+			}
+		}
 		producerID := int64(binary.BigEndian.Uint64(batch.data[producerIDAt:]))
 		response := kmsg.FetchResponseTopicPartition{Partition: partition.partition, RecordBatches: batch.data, AbortedTransactions: aborted.getFirst(producerID)}
 		parsed, nextOffset := kgo.ProcessFetchPartition(options, &response, chunk, nil)
 		if parsed.Err != nil || uint64(nextOffset) < batch.endOffset {
-			return &damagedBatchError{uint64(options.Offset), batch.endOffset, cmp.Or(parsed.Err, errors.New("it lacks records that its header counts"))}
+			return &damagedBatchError{firstOffset, batch.endOffset, cmp.Or(parsed.Err, errors.New("it lacks records that its header counts"))}
 		}
 		for _, record := range parsed.Records {
 			if record.Attrs.IsControl() {
@@ -116,9 +133,12 @@ func (c *brokerClient) visitChunks(partition partitionMetadata, fetched *fetched
 				chunk.records = append(chunk.records, record)
 			}
 		}
-		options.Offset, chunk.sizeBytes = nextOffset, chunk.sizeBytes+len(batch.data)+len(parsed.Records)*recordOverheadBytes
+		options.Offset = nextOffset
 		if chunk.sizeBytes >= chunkBytes || index == len(fetched.batches)-1 {
-			if err := visit(chunk.records, chunk.sizeBytes); err != nil {
+			if err := reserveChunk(); err != nil {
+				return err
+			}
+			if err := visit(chunk.records); err != nil {
 				return err
 			}
 			chunk.reset()

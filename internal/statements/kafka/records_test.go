@@ -77,7 +77,7 @@ func TestAnyRangesHaveExactlyCommittedMessages(t *testing.T) {
 			fetched, err := client.fetchRange(t.Context(), partition, schema.OffsetRange{From: from, To: stream.Unbounded}, limits[0], limits[1])
 			require.NoError(t, err)
 			previousCount := len(actual)
-			require.NoError(t, client.visitChunks(partition, fetched, func(records []*kgo.Record, _ int) error {
+			require.NoError(t, client.visitChunks(partition, fetched, func(int) error { return nil }, func(records []*kgo.Record) error {
 				for _, record := range records {
 					actual = append(actual, string(record.Value))
 				}
@@ -104,7 +104,7 @@ func TestDamagedBatchIsNamed(t *testing.T) {
 	require.NoError(t, err)
 	data := fetched.batches[1].data
 	data[len(data)-2]++
-	err = client.visitChunks(partition, fetched, func([]*kgo.Record, int) error { return nil })
+	err = client.visitChunks(partition, fetched, func(int) error { return nil }, func([]*kgo.Record) error { return nil })
 	if damaged, isDamaged := errors.AsType[*damagedBatchError](err); !isDamaged || damaged.offset != 1 || damaged.endOffset != 2 {
 		t.Errorf("error %v, expected one about offset 1", err)
 	}

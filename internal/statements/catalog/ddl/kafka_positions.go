@@ -3,6 +3,7 @@ package ddl
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -66,6 +67,11 @@ func mergeMaps[Value any](older, newer map[int32]Value) map[int32]Value {
 func MakeKafkaStreamName(topicKey, topicID string, partition int32) string {
 	return fmt.Sprintf("kafka/%.150s/%s/%016x/%d", topicKey[strings.LastIndexByte(topicKey, '/')+1:], topicID, xxh3.HashString(topicKey), partition)
 }
+
+var kafkaStreamNamePattern = regexp.MustCompile(`^kafka/[^/]*/.*/[0-9a-f]{16}/[0-9]+$`)
+
+// IsKafkaStreamName reports whether MakeKafkaStreamName can have returned name.
+func IsKafkaStreamName(name string) bool { return kafkaStreamNamePattern.MatchString(name) }
 
 // PlanKafkaPositions returns the change that adds positions, which a consumer of observed has found, to a topic of that table, or nil.
 // It omits those that a later SKIP STREAM has accepted, and all if the topic is another by now.
