@@ -8,7 +8,6 @@
 | --- | --- |
 | **In a flood beside a drain on 120 machines, most admitted queries exceed their client's timeout,** and refusals outlast it by up to 20 s. Inserts are safe. | [HANG-720](bugs/HANG-720.md) |
 | Queries that compute on their coordinator take no slot, so they still delay that node's inserts. 64 long reports block lookups. | [HANG-712](bugs/HANG-712.md), [HANG-711](bugs/HANG-711.md) |
-| An `OPTIMIZE` did not end in 2 of 99 runs of one test on starved cores. | [HANG-721](bugs/HANG-721.md) |
 | Three histories failed in the disaster of parts that are voided without their holder: a read stayed refused beside held inserts, and two lost fewer rows than `--void-missing` reported. The check has changed since, and no later run has met that trigger. | [TEST-693](bugs/TEST-693.md); `history -duration 2m -seed 621` |
 | Sequential reads can still lack the rows of a salvage whose replica goes down before an election. After a void they can be refused until an operator decides. | [WRONG-206](bugs/WRONG-206.md), [its check](check-incomplete-reads.md) |
 | LOSS-307 and WRONG-215 have designs that nobody has built, and WRONG-450 has had no attempt. | [LOSS-307](bugs/LOSS-307.md), [WRONG-215](bugs/WRONG-215.md), [WRONG-450](bugs/WRONG-450.md) |
