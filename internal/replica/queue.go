@@ -15,6 +15,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
@@ -49,8 +50,11 @@ type DrainOptions struct {
 	IsOwnShardOnly bool
 	// SkipsUnavailable asks each shard once, and ignores one that does not answer.
 	SkipsUnavailable bool
-	// ObserveUnavailable, if not nil, replaces the error for a shard that does not answer within the timeout. Its calls can be concurrent.
-	ObserveUnavailable func()
+	// ObserveIncomplete, if not nil, replaces the error for a shard that does not answer within the timeout. It is also called for one
+	// whose queued inserts can still return after a forced restore. Its calls can be concurrent.
+	ObserveIncomplete func()
+	// RefusesLostRows fails for such a shard.
+	RefusesLostRows bool
 	// RefusesDetached fails if queued rows are detached, because those are not delivered.
 	RefusesDetached bool
 	// MinimumVersion also includes the inserts that a shard queues until it has logged that table version.
@@ -69,12 +73,17 @@ func (h *Host) DrainQueues(ctx context.Context, table *schema.Table, options Dra
 		poll, err := h.readBacklogsAt(ctx, group, options.MinimumVersion)
 		for startTime := time.Now(); err != nil && !options.SkipsUnavailable; poll, err = h.readBacklogsAt(ctx, group, options.MinimumVersion) {
 			if time.Since(startTime) > backlogReadTimeout || !wait.Sleep(ctx, syncRetryDelay) {
-				if options.ObserveUnavailable != nil && ctx.Err() == nil {
-					options.ObserveUnavailable()
+				if options.ObserveIncomplete != nil && ctx.Err() == nil {
+					options.ObserveIncomplete()
 					return nil
 				}
 				return errcode.New(errcode.Get(err), "%w", &insertqueue.UnknownBacklogError{Shard: group.Shard, Cause: err})
 			}
+		}
+		if poll.MayLackRows && options.RefusesLostRows {
+			return newLostQueueError(group.Shard)
+		} else if poll.MayLackRows && options.ObserveIncomplete != nil {
+			options.ObserveIncomplete()
 		}
 		if poll.Backlogs != nil {
 			if err := h.waitForDelivery(ctx, group, poll.Position, home); err != nil {
@@ -92,6 +101,11 @@ func (h *Host) DrainQueues(ctx context.Context, table *schema.Table, options Dra
 	})...)
 }
 
+func newLostQueueError(shardNumber int) error {
+	return errcode.New(errcode.AllReplicasAreStale, "a forced restore of shard %d can have given up queued inserts, which salvage can still return; "+
+		"follow `lodestone status`", shardNumber)
+}
+
 func (h *Host) readBacklogsAt(ctx context.Context, group manifest.GroupID, minimumVersion uint64) (shard.BacklogPoll, error) {
 	poll, err := h.config.Shards.ReadBacklogs(ctx, group)
 	if err == nil && poll.Version < minimumVersion {
@@ -100,24 +114,28 @@ func (h *Host) readBacklogsAt(ctx context.Context, group manifest.GroupID, minim
 	return poll, err
 }
 
-// ListOwnBarriers returns the arguments of WaitForDeliveries for a read of this node's shard alone.
-func (h *Host) ListOwnBarriers(ctx context.Context, table *schema.Table) (barriers map[int]manifest.Position, home int, err error) {
+// ListOwnBarriers returns the arguments of WaitForDeliveries for a read of this node's shard alone. requiresSalvagedRows is
+// the field of part.ReadOptions, for the shards that can queue for this one.
+func (h *Host) ListOwnBarriers(ctx context.Context, table *schema.Table, requiresSalvagedRows bool) (insertqueue.OwnBarriers, error) {
 	shards, home := insertqueue.ListDeliveringShards(table, h.node.Shard)
 	polls := make([]shard.BacklogPoll, len(shards))
-	err = cmp.Or(wait.RunAll(maxParallelQueueReads, len(shards), func(index int) (err error) {
+	err := cmp.Or(wait.RunAll(maxParallelQueueReads, len(shards), func(index int) (err error) {
 		group := manifest.GroupID{Table: table.UUID, Shard: shards[index]}
 		if polls[index], err = h.config.Shards.ReadBacklogs(ctx, group); err != nil {
 			return &insertqueue.UnknownBacklogError{Shard: group.Shard, Cause: err}
 		}
+		if requiresSalvagedRows && polls[index].Salvage != replication.NoSalvage {
+			return &insertqueue.UnknownBacklogError{Shard: group.Shard, Cause: newLostQueueError(group.Shard)}
+		}
 		return nil
 	})...)
-	barriers = map[int]manifest.Position{}
+	own := insertqueue.OwnBarriers{Barriers: map[int]manifest.Position{}, Home: home}
 	for index, poll := range polls {
-		if len(insertqueue.SelectBacklogs(poll.Backlogs, home)) > 0 {
-			barriers[shards[index]] = poll.Position
+		if own.MayLackRows = own.MayLackRows || poll.MayLackRows; len(insertqueue.SelectBacklogs(poll.Backlogs, home)) > 0 {
+			own.Barriers[shards[index]] = poll.Position
 		}
 	}
-	return barriers, home, err
+	return own, err
 }
 
 // waitForDelivery waits for the inserts that group had queued at barrier for home, or for all homes if that is 0.

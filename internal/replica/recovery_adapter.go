@@ -20,12 +20,14 @@ import (
 // discardListFile is in the directory of a table.
 const discardListFile = "discarded.json"
 
+var reviewWork = Work{Effect: "held inserts cannot be reviewed, or copied to the other replicas", Action: RetryAction}
+
 func createRecoveryConfig(g *group) recovery.Config {
 	h := g.host
 	return recovery.Config{
 		ID: g.id, Replica: h.node.Replica, NodeNames: h.names, Group: recoveryGroup{g}, Machine: g.machine, Blocks: g.journal,
 		Files: recoveryFiles{g}, FS: g.files.FS, Shards: h.config.Shards, PeerClient: h.config.PeerClient, MergeBudget: h.merges.memory, Logger: g.logger,
-		SpoolMemory: &h.spoolMemory, ReportDelivery: g.reportDelivery,
+		SpoolMemory: &h.spoolMemory, ReportDelivery: g.reportDelivery, ReportReview: func(err error) { g.workFailures.record(reviewWork, err) },
 		ReportFailedDefault: g.reportFailedDefault, FormatVersion: h.GetFormatVersion, DiscardListPath: g.files.GetPath(discardListFile),
 		SalvageDirectory: g.files.GetPath(partstore.SalvageDirectory), DetachedDirectory: g.files.GetPath(partstore.DetachedDirectory), ShadowDirectory: h.getPath(shadowDirectory),
 	}

@@ -10,4 +10,4 @@
 
 **Cost.** If the first node is down, a seal lasts 22 s instead of 20, and 2 s more for each further candidate that is down.
 
-**Tests.** `TestSealIsRemovedWithoutFirstShard`, `TestDeleteIsRecordedWithoutFirstShard` and `TestReplacePartition/interruption`.
+**Tests.** `TestSealIsRemovedWithoutFirstShard`, `TestDeleteIsRecordedWithoutFirstShard`, `TestAbandonedArchiveIsAttemptedWithoutFirstNode` and `TestReplacePartition/interruption`.

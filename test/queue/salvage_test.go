@@ -90,3 +90,42 @@ func TestBackupAndDeleteRefuseDetachedQueuedRows(t *testing.T) {
 	f.query("ALTER TABLE events ATTACH PARTITION 0")
 	f.requireResult("SELECT count() FROM events", fmt.Sprint(insertCount))
 }
+
+func TestReadsAreMarkedWhileLostQueuedInsertsCanReturn(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.query("SYSTEM SYNC REPLICA ON CLUSTER default events")
+	replicas := f.ListReplicas(2)
+	survivor, holder, erased := replicas[0], replicas[1], replicas[2]
+	survivor.Kill()
+	f.killHome()
+	insertCount := f.enqueueInShard(holder, "lost", 2)
+	clustertest.KillNodes(holder, erased)
+	require.NoError(t, erased.Erase())
+	_, err := f.WipeRegistry(t.Context(), "")
+	require.NoError(t, err)
+	f.startNodes(append([]*clustertest.Node{survivor, erased}, f.home...)...)
+	f.waitForSuccess("restore", "--assume-lost", holder.Name)
+
+	const selectOwnRows, disableQueue = "SELECT count() FROM events SETTINGS read_scope = 'replica'", "ALTER TABLE events MODIFY SETTING insert_queue = 0"
+	f.node = f.home[0]
+	f.query("SELECT count() FROM events SETTINGS select_sequential_consistency = 1") // No outage explains a later mark.
+	for _, statement := range []string{selectOwnRows, "ALTER TABLE events FREEZE"} {
+		if result := f.node.MustExecuteWithRetries(t, client.Request{Query: statement}); !result.Stale {
+			t.Errorf("%s: the result %q is not marked stale", statement, result.Text())
+		}
+	}
+	f.requireError(client.Request{Query: disableQueue}, errcode.Unfinished, "salvage can still return")
+
+	f.startNodes(holder)
+	clustertest.WaitUntil(t, "the mark ends", func() error {
+		result := f.node.MustExecuteWithRetries(t, client.Request{Query: selectOwnRows})
+		if result.Stale {
+			return errors.New("the result is marked stale")
+		} else if result.Text() != fmt.Sprint(insertCount) {
+			t.Fatalf("%s unmarked rows, expected %d", result.Text(), insertCount)
+		}
+		return nil
+	})
+	f.query(disableQueue)
+	f.requireResult("SELECT count() FROM events", fmt.Sprint(insertCount))
+}

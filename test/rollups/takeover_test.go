@@ -51,3 +51,20 @@ func TestSealIsRemovedWithoutFirstShard(t *testing.T) {
 	})
 	clustertest.WaitUntil(t, "shard 3 takes inserts", insertRow)
 }
+
+func TestAbandonedArchiveIsAttemptedWithoutFirstNode(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{})
+	node := cluster.Nodes[1]
+	runAll(t, node, createEvents, "CREATE TABLE blocked (total UInt64) ENGINE = MergeTree PARTITION BY intDiv(1, total - 40) ORDER BY total",
+		"CREATE MATERIALIZED VIEW blocked_view TO blocked AS SELECT count() AS total FROM events", buildInsert(0), buildInsert(2))
+	_, err := node.Execute(t, client.Request{Query: "TRUNCATE TABLE events"})
+	require.Contains(t, fmt.Sprint(err), "ivision by zero")
+	cluster.Nodes[0].Kill()
+	clustertest.WaitUntil(t, "another node reports its attempts", func() error {
+		output := clustertest.RunCommand(t, "status", "--config", cluster.ConfigPath).Stdout
+		if !strings.Contains(strings.Join(strings.Fields(output), " "), "views cannot store their rows") {
+			return errors.New(output)
+		}
+		return nil
+	})
+}

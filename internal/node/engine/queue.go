@@ -32,12 +32,12 @@ func (x *execution) prepareFreeze(ctx context.Context, table *schema.Table, isOn
 	var isStale atomic.Bool
 	options := replica.DrainOptions{IsOwnShardOnly: !isOnCluster, RefusesDetached: true}
 	if !isOnCluster && x.settings.GetStaleReads() != settings.StaleReadsNever {
-		options.ObserveUnavailable = func() { isStale.Store(true) }
+		options.ObserveIncomplete = func() { isStale.Store(true) }
 	}
 	if err := x.waitForQueue(ctx, table, options); err != nil || !isStale.Load() {
 		return err
 	}
-	x.config.Logger.Warn("a FREEZE can lack queued inserts, because another shard does not answer", "table", ddl.GetName(table).String())
+	x.config.Logger.Warn("a FREEZE can lack queued inserts, because another shard does not answer, or can have lost them in a forced restore", "table", ddl.GetName(table).String())
 	if x.result.Stale = true; x.session.OnStart != nil {
 		x.session.OnStart(true)
 	}
@@ -115,7 +115,8 @@ func (x *execution) removeDisabledQueue(ctx context.Context, alter *sql.AlterTab
 	}
 	ctx, cancel := context.WithTimeout(ctx, x.getDDLTimeout())
 	defer cancel()
-	if err = x.waitForQueue(ctx, table, replica.DrainOptions{MinimumVersion: table.Version, RefusesDetached: true}); err == nil {
+	// Salvage returns an insert to the queue in which it was, so reads must look there while one can return.
+	if err = x.waitForQueue(ctx, table, replica.DrainOptions{MinimumVersion: table.Version, RefusesDetached: true, RefusesLostRows: true}); err == nil {
 		err = x.config.Catalog.Execute(ctx, &ddl.SetQueueState{TableUUID: table.UUID, State: schema.QueueAbsent, DrainedVersion: table.Version}, "")
 	}
 	if err != nil {

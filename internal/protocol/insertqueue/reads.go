@@ -27,6 +27,14 @@ func (e *UnknownBacklogError) Error() string {
 	return fmt.Sprintf("shard %d can have acknowledged inserts in its queue: %v", e.Shard, e.Cause)
 }
 
+// OwnBarriers is what the other shards say about their queues for one shard.
+type OwnBarriers struct {
+	Barriers map[int]manifest.Position // As in Report.
+	Home     int                       // The argument of SelectBacklogs.
+	// MayLackRows says that a forced restore of one of them can have given up queued inserts, which salvage can still return.
+	MayLackRows bool
+}
+
 // ListHomes returns the homes of ListBacklogs, at a cost that does not grow with the queue.
 func ListHomes(state *manifest.Manifest) (homes []int) {
 	for id, partition := range state.Partitions {

@@ -81,6 +81,7 @@ func (g *Salvager) ScheduleReview() {
 
 func (g *Salvager) runReviews(ctx context.Context) {
 	var lastMessage string
+	defer g.ReportReview(nil)
 	for pause := minReviewPause; ; {
 		select {
 		case <-g.reviewWakeup:
@@ -102,6 +103,7 @@ func (g *Salvager) runReviews(ctx context.Context) {
 		if pause = max(pause, min(reviewPauseFactor*time.Since(startedAt), time.Minute)); held != nil {
 			err = errors.Join(err, g.copyHeldFiles(ctx, held))
 		}
+		g.ReportReview(err)
 		if message := fmt.Sprint(err); message != lastMessage && ctx.Err() == nil {
 			if lastMessage = message; err != nil {
 				g.Logger.Warn("the review of held files failed, and will be tried again", "error", err)

@@ -93,6 +93,8 @@ type Config struct {
 	SpoolMemory *SpoolMemory // Of the node.
 	// ReportDelivery is Host.ReportWork for the deliveries to home.
 	ReportDelivery func(home int, err error)
+	// ReportReview is the same for the review of held files.
+	ReportReview func(err error)
 	// ReportFailedDefault is the field of merge.Options.
 	ReportFailedDefault func(part.FailedRow)
 	Logger              *slog.Logger

@@ -30,7 +30,7 @@ func (c *Client) Dequeue(ctx context.Context, group manifest.GroupID, dequeue *r
 // ReadBacklogs returns a confirmed position of group, and its insert queue there.
 func (c *Client) ReadBacklogs(ctx context.Context, group manifest.GroupID) (BacklogPoll, error) {
 	reply, err := c.call(ctx, group, replication.Request{Read: &replication.Read{ListsBacklogs: true}}, readRetryWindow)
-	return BacklogPoll{reply.Position, reply.Version, reply.Backlogs, reply.DetachedQueuePartition}, err
+	return BacklogPoll{reply.Position, reply.Version, reply.Backlogs, reply.DetachedQueuePartition, reply.MayLackRows, reply.Salvage}, err
 }
 
 // BacklogPoll is the result of ReadBacklogs.
@@ -39,6 +39,9 @@ type BacklogPoll struct {
 	Version           uint64 // Of the table.
 	Backlogs          []insertqueue.Backlog
 	DetachedPartition string // See insertqueue.FindDetachedPartition.
+	// MayLackRows and Salvage are those of replication.Reply. The rows that can return include queued ones, which Backlogs then lacks.
+	MayLackRows bool
+	Salvage     replication.SalvageStage
 }
 
 // PollBacklogs is a paced ReadBacklogs that concurrent callers share, so its position can be from before the call.

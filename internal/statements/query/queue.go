@@ -35,7 +35,7 @@ const (
 type Queue interface {
 	ReportQueue(tableUUID string, snapshotIndex uint64) (*insertqueue.Report, error)
 	WaitForDeliveries(ctx context.Context, tableUUID string, barriers map[int]manifest.Position, home int) error
-	ListOwnBarriers(ctx context.Context, table *schema.Table) (barriers map[int]manifest.Position, home int, err error)
+	ListOwnBarriers(ctx context.Context, table *schema.Table, requiresSalvagedRows bool) (insertqueue.OwnBarriers, error)
 	CheckHead(ctx context.Context, group manifest.GroupID) error
 	HasRegistryFault(ctx context.Context, tableUUID string) bool
 }
@@ -142,21 +142,26 @@ func (d *distribution) waitForOwnQueue(ctx context.Context) error {
 		return nil
 	}
 	table := source.Table.GetDefinition()
-	var barriers map[int]manifest.Position
-	var home int
-	isStale, err := d.retryQueueWait(ctx, &d.session, table.UUID, func(ctx context.Context) (err error) {
-		if barriers == nil {
-			if barriers, home, err = queue.ListOwnBarriers(ctx, table); err != nil {
-				barriers = nil
+	// The options of the read's own snapshot treat the lost rows of its shard in the same way.
+	allowsMark := d.session.Settings.GetStaleReads() != settings.StaleReadsNever
+	var own *insertqueue.OwnBarriers
+	isStale, err := d.retryQueueWait(ctx, &d.session, table.UUID, func(ctx context.Context) error {
+		if own == nil {
+			listed, err := queue.ListOwnBarriers(ctx, table, !allowsMark && !d.fragment.Session.IsArchive)
+			if err != nil {
 				return err
 			}
+			own = &listed
 		}
-		return queue.WaitForDeliveries(ctx, table.UUID, barriers, home)
+		return queue.WaitForDeliveries(ctx, table.UUID, own.Barriers, own.Home)
 	})
-	if isStale {
+	switch {
+	case isStale:
 		return d.markStale()
+	case err != nil || own == nil:
+		return err
 	}
-	return err
+	return d.markResult(fragmentStatus{MayLackRows: own.MayLackRows && allowsMark})
 }
 
 // retryQueueWait repeats attempt until it succeeds, the result may be stale instead, or a timeout has passed.
