@@ -27,7 +27,7 @@ The candidates in a shard are its leader and then its followers. All these dutie
 | A lease in etcd | The duties must continue without a registry. A holder that reaches etcd but not its work would keep the lease. |
 | Act if the earlier candidates do not answer | It misses a node that answers, but has a full disk or one broken link. That was HANG-303. |
 
-**Wrong guess.** That the catalog shows all progress. An archive or a rewrite can take an hour without an entry, and writers do not share equal archives, so 15 nodes would have computed the same one.
+**Wrong guess.** That the catalog shows all progress. An archive or a rewrite can take an hour without an entry, so all 15 nodes would join it, and each would send its steps to every node.
 For those two duties, a candidate first asks the others whether one is inside an attempt (`engine/long_duties.go`). An attempt that hangs therefore keeps the duty until its timeout.
 
 **Left as they are.**
