@@ -52,7 +52,7 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [CRASH-14](bugs/CRASH-14.md) | A frozen, replaced process resumes after a wipe and restarts, and its replacement exits. | **Fixed** with [LOSS-202](bugs/LOSS-202.md), apart from what remains of that | `TestFrozenProcessExitsAfterRestartOfPeers` |
 | [LOSS-25](bugs/LOSS-25.md) | Before the upgrade from v0.3 is finalized, a crafted `INSERT ... SELECT` can make another insert count as a duplicate. | **Not yet attempted** | None |
 | CRASH-201 | The catalog has Kafka passwords in clear text. One key on every machine gives full access for ten years. | **Not yet attempted** | None |
-| [CRASH-202](bugs/CRASH-202.md) | After an erasure is done, values remain in symbol tables, old dictionaries, the query log, held files and the condition of a failed delete. | **Partly.** Only the query log is fixed. | `TestDeleteErasesValuesFromQueryLog`, `TestExpectedFailureSymbolTableKeepsPieceOfDeletedRows` |
+| [CRASH-202](bugs/CRASH-202.md) | After an erasure is done, values remain in symbol tables, old dictionaries, the query log, held files and the condition of a failed delete. | **Partly.** The query log and the condition of a failed delete are fixed. Held files, and a condition of unknown outcome, are reported. An attempt on the symbol tables slowed the build of every part by 20% to 45%, and was not kept. Old dictionaries are not yet attempted. | `TestDeleteErasesValuesFromQueryLog`, `TestConditionOfFailedDeleteIsErased`, `TestExpectedFailureSymbolTableKeepsPieceOfDeletedRows` |
 | CRASH-203 | Memory can exceed its accounting: a query with a limit of 683 MiB took its process to 1,900. | **Not yet attempted.** [The measurement](expression-memory.md) | None |
 
 "None" means that the journal names no present test of the case. For the cases that remain, older files name tests that have since been renamed.

@@ -18,6 +18,6 @@ Reads are refused until the operator voids the missing rows and replays the file
 
 **Cost.** The fields `reopened_deletes` and `is_reopened` of cluster format version 5. The affected shards refuse reads until two further commands have run.
 
-**Left.** The list is in the memory of the command between the adoption of the kept copy and the forced entry. If the command dies in between, or no running node has the abandoned copy, the merged files keep the rows. Before finalization the command only names the delete.
+**Left.** The list is in the memory of the command between the adoption of the kept copy and the forced entry. If the command dies in between, or no running node has the abandoned copy, the merged files keep the rows. Before finalization the command only names the delete, as it does for all but a table's last 1,000 finished ones.
 
 **Tests.** `TestReinstatedFinishedDeleteHoldsMergedParts`, `TestReopenKeepsFinishedVersionBelowPendingDeletes`. `TestExpectedFailureReinstatedDeleteNeedsAbandonedCatalog` shows what is left. The simulator does not model it.

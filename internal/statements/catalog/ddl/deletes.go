@@ -72,7 +72,9 @@ func (s *State) ListDeletesToRepeat(abandoned *State, formatVersion clusterforma
 	for _, table := range s.ListTables() {
 		uuid := table.Definition.UUID
 		other := abandoned.FindTableByUUID(uuid)
-		for _, d := range table.Deletes {
+		// Each reopened delete enlarges the definition. One of the last suffices to keep a file from being served, unless they name other partitions.
+		firstReopenedIndex := len(table.Deletes) - len(table.Definition.Deletes.Pending) - maximumPendingDeletes
+		for index, d := range table.Deletes {
 			isSame := func(known schema.Delete) bool {
 				return known.Version == d.Version && known.ConditionID == d.ConditionID
 			}
@@ -80,7 +82,7 @@ func (s *State) ListDeletesToRepeat(abandoned *State, formatVersion clusterforma
 				continue
 			}
 			name := fmt.Sprintf("the DELETE FROM %s with mutation_id %010d", GetName(table.Definition), d.Version)
-			if formatVersion < clusterformat.Version5 {
+			if formatVersion < clusterformat.Version5 || index < firstReopenedIndex && table.Definition.Deletes.HasEnded(d) {
 				descriptions = append(descriptions, fmt.Sprintf("(merges without %s, whose rows can stay; repeat that DELETE)", name))
 			} else if table.Definition.Deletes.HasEnded(d) {
 				descriptions = append(descriptions, fmt.Sprintf("(merges without %s, whose parts go to salvage; after their replay, repeat that DELETE)", name))
