@@ -21,7 +21,7 @@ manifest, deduplication and classification of salvage. It fails without each of 
 | Rule | Without it |
 | --- | --- |
 | A later table version outdates a ticket | An insert commits below a boundary that has been archived. |
-| An archive waits until two replicas have synced its inserts ([at first three](bugs/HANG-203.md)) | An ordinary fork abandons an archived insert. |
+| An archive waits for all three replicas | An ordinary fork abandons an archived insert. |
 | Readers ignore the token of the pending archive | Its rows count on both sides. |
 | The TTL keeps what is not archived | The view loses rows. |
 | A drop first seals its partitions, and salvage waits for the seal | An insert between the archive and the drop is lost. |
@@ -52,7 +52,7 @@ A retry after a drop is refused. ClickHouse writes it to the source, and to the 
 - A fence would have outdated the tickets too, but it restarts the deduplication window. Inserts into these tables insist on their version instead, and follow each change by a replan.
   Marking them like forwarded inserts made the combiner repeat an outdated request without end, until the stack overflowed.
 - The need for all replicas is the cost. Archives on two would make every ordinary fork a case for the operator, and could lose rows of the view that the surviving disk has in the source.
-  So with a node down, only partitions without recent inserts can be dropped, which a read under the seal proves. [HANG-203](bugs/HANG-203.md) has since corrected the first claim, and statements now need two.
+  So with a node down, only partitions without recent inserts can be dropped, which a read under the seal proves. [HANG-203](bugs/HANG-203.md) has an attempt with two.
 - An archive step is about 200 bytes in the catalog. Whole definitions would have been 140 MB a year at one archive an hour.
 - `restore --abandon-ddl` can give up both entries of an archive whose rows stay in the target. Its token named the start of its range, so the next archive took it for its own and
   stored nothing. The token now names the end, and reads refuse the partitions that have inserts of skipped versions. A repair would need a boundary for each shard.

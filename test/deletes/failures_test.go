@@ -107,6 +107,7 @@ func TestTTLSparesRowsWhoseFormerDefaultHasFailed(t *testing.T) {
 	}
 }
 
+// An archive needs every replica.
 func TestTargetOfViewIsAlteredWithoutOneReplica(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 1)

@@ -88,7 +88,9 @@ func TestViewCountsEachInsertOnce(t *testing.T) {
 	t.Run("a replica is down", func(t *testing.T) {
 		stopped := cluster.Nodes[5]
 		stopped.Kill()
-		runAll(t, node, buildInsert(100002), "ALTER TABLE events DROP PARTITION '2027-02-28'", "DELETE FROM events WHERE campaign = 1")
+		_, err := node.Execute(t, client.Request{Query: "TRUNCATE TABLE events"})
+		require.Contains(t, fmt.Sprint(err), "was not executed", "needs every replica", stopped.Name)
+		runAll(t, node, buildInsert(100002), "ALTER TABLE events DROP PARTITION '2027-02-28'")
 		expectTotals(2)
 		expectResult(t, node, "SELECT count() FROM events WHERE day = '2027-02-28'", "0")
 		require.NoError(t, stopped.Start(t.Context()))

@@ -11,7 +11,7 @@ import (
 // the target, and from there a read of the target derives them from the source. An archive moves that boundary in three steps:
 //
 //  1. The catalog sets PendingVersion. A shard that has logged this commits no insert with a lower version.
-//  2. Once two replicas of a shard hold those inserts, so that only a forced restore can replay one under a new version, the shard inserts their
+//  2. Once all replicas of a shard hold those inserts, so that no fork can replay one under a new version, the shard inserts their
 //     rows of the view into the target, under GetArchiveToken. Readers ignore that insert.
 //  3. The catalog raises ArchivedVersion to PendingVersion.
 //

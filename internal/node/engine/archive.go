@@ -1,13 +1,13 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 
-	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
@@ -21,6 +21,9 @@ import (
 
 // maximumArchiveAttempts bounds the archives of one statement and one source. Another statement can void one.
 const maximumArchiveAttempts = 5
+
+// maximumConcurrentViews bounds the views that one archive writes or syncs at once on a node. Each mostly waits for disk syncs.
+const maximumConcurrentViews = 32
 
 // executeWithArchives runs a statement of the catalog, after the archives and the deliveries of queued inserts that it needs.
 func (e *Engine) executeWithArchives(ctx context.Context, statement sql.Statement, database string) error {
@@ -52,19 +55,19 @@ func (e *Engine) executeWithArchives(ctx context.Context, statement sql.Statemen
 		if archiveError != nil {
 			e.releaseSeal(ctx, source.UUID, needed.SealedPartitionIDs)
 			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-				return errcode.New(errcode.TableIsReadOnly, "the statement was not executed: %v, which has not finished in time; "+
+				return errcode.New(errcode.TableIsReadOnly, "the statement was not executed: %v, which needs every replica, and has not finished in time; "+
 					"an archive that has begun continues, so repeat the statement later: %v", err, archiveError)
 			}
 			if errcode.Get(archiveError).HTTPStatus() == http.StatusBadRequest {
 				return fmt.Errorf("the statement was not executed: %s: %w", needed.Error(), archiveError)
 			}
-			return errcode.New(errcode.TableIsReadOnly, "the statement was not executed: %v, which needs %s: %v", err, e.describeArchiveQuorum(), archiveError)
+			return errcode.New(errcode.TableIsReadOnly, "the statement was not executed: %v, which needs every replica: %v", err, archiveError)
 		}
 	}
 }
 
-// sealArchivedPartitions returns the version of a new seal if its partitions have only archived inserts, and otherwise 0. That
-// saves the archive.
+// sealArchivedPartitions returns the version of a new seal if its partitions have only archived inserts, and otherwise 0. Unlike
+// an archive, that needs only a quorum of each shard.
 func (e *Engine) sealArchivedPartitions(ctx context.Context, needed *ddl.ArchiveNeededError) (uint64, error) {
 	source, partitionIDs := needed.Source, needed.SealedPartitionIDs
 	if partitionIDs == nil {
@@ -129,8 +132,8 @@ func (e *Engine) archiveViews(ctx context.Context, sourceUUID string, sealedIDs 
 	if err != nil || !source.IsRollupSource() {
 		return err
 	}
-	// A seal would refuse inserts for as long as a shard lacks its quorum.
-	if _, err := e.maintainQuorums(ctx, source, maintenanceRequest{Action: string(sql.SyncReplica), TableUUID: sourceUUID}); err != nil {
+	// A seal would refuse inserts for as long as a replica is down.
+	if err := e.maintainReplicas(ctx, e.listNodes(source, true), maintenanceRequest{Action: string(sql.SyncReplica), TableUUID: sourceUUID}); err != nil {
 		return err
 	}
 	if err := e.config.Host.DrainQueues(ctx, source, replica.DrainOptions{}); err != nil {
@@ -150,8 +153,7 @@ func (e *Engine) finishArchive(ctx context.Context, sourceUUID string) error {
 	}
 	version := source.GetPendingVersion()
 	request := maintenanceRequest{Action: prepareArchiveAction, TableUUID: sourceUUID, TableVersion: version}
-	preparedReplicas, err := e.maintainQuorums(ctx, source, request)
-	if err != nil {
+	if err := e.maintainReplicas(ctx, e.listNodes(source, true), request); err != nil {
 		return err
 	}
 	// No shard queues under an earlier version now. Once this one counts as archived, an expiry would remove such rows uncounted.
@@ -159,15 +161,18 @@ func (e *Engine) finishArchive(ctx context.Context, sourceUUID string) error {
 		return err
 	}
 	request.Action = writeArchiveAction
-	writers := column.MapSlice(preparedReplicas, func(replicas []topology.Node) topology.Node { return replicas[version/2%uint64(len(replicas))] })
+	var writers []topology.Node
+	for _, group := range listGroups(source) {
+		writers = append(writers, e.config.Topology.GetReplicas(group.shard)[int(version/2%topology.ReplicaCount)])
+	}
 	if err := e.maintainReplicas(ctx, writers, request); err != nil {
 		return err
 	}
-	// Before the source can drop the rows, each replica that takes part must have them in the targets.
-	syncs := column.MapSlice(ddl.ListRollupTables(source)[1:], func(targetUUID string) maintenanceRequest {
-		return maintenanceRequest{Action: string(sql.SyncReplica), TableUUID: targetUUID}
-	})
-	if _, err := e.maintainQuorums(ctx, source, syncs...); err != nil {
+	// The rows must not have fewer copies in the target than they had in the source.
+	targetUUIDs := ddl.ListRollupTables(source)[1:]
+	if err := cmp.Or(wait.RunAll(maximumConcurrentViews, len(targetUUIDs), func(index int) error {
+		return e.maintainReplicas(ctx, e.listNodes(source, true), maintenanceRequest{Action: string(sql.SyncReplica), TableUUID: targetUUIDs[index]})
+	})...); err != nil {
 		return err
 	}
 	return e.executeArchiveStep(ctx, ddl.ArchiveStep{SourceUUID: sourceUUID, Action: ddl.FinishArchive, Version: version})
@@ -187,20 +192,17 @@ func (e *Engine) removeSeal(ctx context.Context, source *schema.Table) error {
 	return e.executeArchiveStep(ctx, ddl.ArchiveStep{SourceUUID: source.UUID, Action: ddl.RemoveSeal, Version: source.Seal.Version})
 }
 
-// maintainReplicas runs maintainReplica for each of nodes.
+// maintainReplicas sends request to nodes. It repeats a retryable failure a few times, which covers an election.
 func (e *Engine) maintainReplicas(ctx context.Context, nodes []topology.Node, request maintenanceRequest) error {
-	return runForEach(nodes, describeNode, func(node topology.Node) error { return e.maintainReplica(ctx, node, request) })
-}
-
-// maintainReplica sends request to node. It repeats a retryable failure a few times, which covers an election.
-func (e *Engine) maintainReplica(ctx context.Context, node topology.Node, request maintenanceRequest) (err error) {
-	for range maximumArchiveAttempts {
-		_, err = maintainMethod.Call(ctx, e.config.PeerClient, node.Name, &request)
-		if !errcode.IsRetryable(err) || errcode.Is(err, errcode.MetadataMismatch) || !wait.Sleep(ctx, archiveRetryDelay) {
-			break
+	return runForEach(nodes, describeNode, func(node topology.Node) (err error) {
+		for range maximumArchiveAttempts {
+			_, err = maintainMethod.Call(ctx, e.config.PeerClient, node.Name, &request)
+			if !errcode.IsRetryable(err) || errcode.Is(err, errcode.MetadataMismatch) || !wait.Sleep(ctx, archiveRetryDelay) {
+				break
+			}
 		}
-	}
-	return err
+		return err
+	})
 }
 
 // archiveRollups stores the rows of the views that read or write table.
@@ -209,7 +211,7 @@ func (e *Engine) archiveRollups(ctx context.Context, table *schema.Table) error 
 	for _, rollup := range table.Rollups {
 		if !isArchived[rollup.SourceUUID] {
 			if err := e.archiveViews(ctx, rollup.SourceUUID, nil); err != nil {
-				err = fmt.Errorf("the materialized views of %s must first store their rows, which needs %s: %w", rollup.SourceName, e.describeArchiveQuorum(), err)
+				err = fmt.Errorf("the materialized views of %s must first store their rows, which needs every replica: %w", rollup.SourceName, err)
 				if ctx.Err() != nil { // The archive continues, so a repeat can succeed.
 					return errcode.New(errcode.TableIsReadOnly, "%v", err)
 				}

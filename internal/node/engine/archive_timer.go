@@ -92,7 +92,7 @@ func (e *Engine) runDueArchive(ctx context.Context, source *schema.Table, clock 
 	case pendingVersion != 0 || sealVersion != 0:
 	case isExpiryDelayed && now.Sub(clock.archiveTime) >= clock.expiryInterval:
 		defer e.beginDuty(duty)()
-		err := e.archiveOnAllReplicas(ctx, source)
+		err := e.archiveViews(ctx, source.UUID, nil)
 		if err == nil {
 			clock.archiveTime, clock.expiryInterval = now, min(2*clock.expiryInterval+archiveCheckInterval, maximumExpiryInterval)
 		}
@@ -103,7 +103,7 @@ func (e *Engine) runDueArchive(ctx context.Context, source *schema.Table, clock 
 		if hasInserts, err := e.hasUnarchivedInserts(ctx, source, []string{""}); err != nil || !hasInserts {
 			return err
 		}
-		return e.archiveOnAllReplicas(ctx, source)
+		return e.archiveViews(ctx, source.UUID, nil)
 	}
 	return nil
 }

@@ -131,7 +131,7 @@ func (e *Engine) RunExpiries(ctx context.Context) {
 func (e *Engine) beginExpiry(ctx context.Context, table *schema.Table, nowSeconds int64) error {
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
-	archiveError := e.archiveOnAllReplicas(ctx, table) // Without it, only the inserts since the last archive keep their rows.
+	archiveError := e.archiveRollups(ctx, table) // Without it, only the inserts since the last archive keep their rows.
 	ctx, cancel = context.WithTimeout(ctx, deleteAttemptTimeout)
 	defer cancel()
 	return cmp.Or(e.config.Catalog.Execute(ctx, &ddl.ExpireRows{TableUUID: table.UUID, UnixTime: nowSeconds, IsPeriodic: true, ExaminedVersion: table.Version}, ""), archiveError)

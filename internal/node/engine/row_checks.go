@@ -181,7 +181,7 @@ func (x *execution) checkReplicaRows(ctx context.Context, nodeName string, reque
 }
 
 // storeVisibleRows puts the rows of the insert queue into the files of table, and with archivesViews those that a query derives for a view.
-// Only a DELETE needs that archive, because such a view allows no default that can fail in its target.
+// An archive needs every replica, which only a DELETE needs anyway. Such a view allows no default that can fail in its target.
 func (x *execution) storeVisibleRows(ctx context.Context, table *schema.Table, archivesViews bool) error {
 	if err := x.checkShardCount(table); err != nil {
 		return err

@@ -43,7 +43,7 @@ func (m *Manifest) applyViewChange(change *Change) {
 	if change.Views.ArchiveVersion != m.Views.ArchiveVersion {
 		m.Views.ArchiveIndex = m.Index()
 	}
-	// An archive waits until two replicas have logged its version, so only a forced restore can miss one.
+	// An archive waits until every replica has logged its version, so only a forced restore can miss one.
 	if m.Views.Views = change.Views; m.IsUncertain && max(m.ForcedIn, m.RebuiltIn) != 0 && change.Views.ArchiveVersion > m.Version {
 		m.recordViewDoubt()
 	}

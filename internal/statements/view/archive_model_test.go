@@ -45,7 +45,7 @@ type archiveModel struct {
 	tickets  []modelPart
 	parts    []modelPart // Those of the present history, with the removed ones.
 	salvaged []modelPart // Copies of old disks can return each any number of times.
-	// syncedCount is the number of entries that two replicas have, which only a forced restore can lose.
+	// syncedCount is the number of entries that all replicas have.
 	syncedCount int
 	// hasLoss allows voids, the loss of records, and forks that continue from an old disk.
 	hasLoss bool
@@ -230,7 +230,7 @@ func (m *archiveModel) stepArchive() {
 		step.Action, step.SealedPartitionIDs = ddl.BeginArchive, [][]string{nil, {partitionID}}[m.random.IntN(2)]
 	case 1:
 		if m.shard.Version >= rollup.PendingVersion {
-			if m.preparedVersion = rollup.PendingVersion; m.omittedRule != "quorum" {
+			if m.preparedVersion = rollup.PendingVersion; m.omittedRule != "all replicas" {
 				m.syncedCount = len(m.entries)
 			}
 		}
@@ -311,7 +311,7 @@ func TestArchiveModel(t *testing.T) {
 	initial := newTestCatalog(t, "CREATE TABLE source (p UInt8) PARTITION BY p ORDER BY p", "CREATE TABLE target (p UInt8) ORDER BY p")
 	require.NoError(t, initial.execute("CREATE MATERIALIZED VIEW v TO target AS SELECT p FROM source"))
 	for _, rule := range []string{
-		"", "seal", "outdated tickets", "expiry waits", "quorum", "salvage waits for a seal", "pending rows are ignored",
+		"", "seal", "outdated tickets", "expiry waits", "all replicas", "salvage waits for a seal", "pending rows are ignored",
 		"removed inserts are remembered", "dropped rows are held", "doubts are held",
 	} {
 		failedSeed := -1
