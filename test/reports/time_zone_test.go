@@ -30,6 +30,11 @@ func TestSessionTimeZoneLeavesStoredExpressionsInUTC(t *testing.T) {
 		INSERT INTO unix_times SELECT toUInt32(t) FROM e
 		SELECT count() FROM unix_times WHERE toDate(t) = '2027-03-02'`+tokyo+` => 1
 		SELECT count() FROM e WHERE toDate(t) = '2027-03-02'`+tokyo+` => 1
+		SELECT lag(t, 1, day) OVER (ORDER BY t) FROM e ORDER BY t`+tokyo+` => 2027-03-01 00:00:00, 2027-03-01 19:00:00
+		CREATE TABLE input (t DateTime) ENGINE = Null
+		CREATE MATERIALIZED VIEW tokyo_days ORDER BY day AS SELECT toDate(t) AS day FROM input`+tokyo+`
+		INSERT INTO input VALUES ('2027-03-01 20:00:00')
+		SELECT * FROM tokyo_days => 2027-03-02
 		SELECT * FROM local_days ORDER BY day`+tokyo+` => 2027-03-01, 2027-03-02
 		SELECT * FROM days`+tokyo+` => 2027-03-01 2
 		SELECT n, dictGet(hours, 'hour', 1) FROM sums`+tokyo+` => 2 20

@@ -193,6 +193,13 @@ func (s *selectAnalyzer) resolveWindowCall(call *sql.WindowCall) (*Window, error
 	if err != nil {
 		return nil, err
 	}
+	if a := described.Arguments; s.timeZone != "" && len(a) == 3 && window.IsFunction(described.Function) { // It would convert its default in UTC.
+		converted, err := s.addColumns(s.pipeline, newCast(sql.NewIdentifier(a[2]), function.ResultType))
+		if err != nil {
+			return nil, err
+		}
+		described.Arguments = []string{a[0], a[1], converted[0]}
+	}
 	described.Name = s.newName(described.Function+"()", function.ResultType)
 	if s.hasNonNullableTuple(&call.Function, described.Name) {
 		return nil, errcode.New(errcode.NotImplemented, "window function %s of a tuple and a Nullable argument is not supported", described.Function)
