@@ -18,7 +18,7 @@ Each was repeated on the fixed build. Both losses, and the dictionary, are cross
 
 These remain, and lose nothing:
 
-- Idle dictionaries stay cached while a query lacks memory. With `memory_mib = 512`, a statement got code 241 on a node that had some, and a similar one passed on another.
+- (Since fixed: [HANG-208](bugs/HANG-208.md), also the next.) Idle dictionaries stay cached while a query lacks memory. With `memory_mib = 512`, a statement got code 241 on a node that had some, and a similar one passed on another.
 - Concurrent statements each load a dictionary whose source has changed. Six clients of four dictionaries with 300,000 keys got 12 answers with 512 MiB, and 460 with 4 GiB.
 - The condition of a refused `DELETE` stays for 30 minutes, also after its retry is done.
 - Beside nodes of 76083bc, `MATERIALIZE TTL` of a table with `ttl_only_drop_parts = 1` got code 242, and not 48.

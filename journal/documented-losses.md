@@ -46,14 +46,14 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [WRONG-81](bugs/WRONG-81.md), [WRONG-98](bugs/WRONG-98.md) | The retry of an insert that v0.3 has saved under a fallback token can be doubled. So can an asynchronous one across mixed builds. | **Not yet attempted** | None |
 | [WRONG-20](bugs/WRONG-20.md), WRONG-214 | `--from-parts` returns rows that expired under v0.1. Before finalization, a leader of v0.3 keeps unproven rows without asking. | **Not yet attempted** | None |
 | [WRONG-105](bugs/WRONG-105.md) | An omitted `Date32` is 1970-01-01, where ClickHouse often has 1900-01-01. | **Not yet attempted.** It needs a version for each column. | None |
-| [WRONG-215](bugs/WRONG-215.md) | A `SummingMergeTree` shows a key with zero sums depending on the plan. `ReplacingMergeTree` breaks ties by value. Date functions wrap out of range. | **Not yet attempted.** Four options were examined and rejected for the first case. | `TestExpectedFailureZeroSumsDependOnPlan` |
+| [WRONG-215](bugs/WRONG-215.md) | A `SummingMergeTree` shows a key with zero sums depending on the plan. `ReplacingMergeTree` breaks ties by value. Date functions wrap out of range. | **Fixed** for the zero sums. The ties stay, because inserts into different shards have no order. Dates wrap in ClickHouse too, and 3 of 112 such calls differ. | `TestZeroSumsDoNotDependOnPlan` |
 | WRONG-216 | `SELECT *` on a node that was briefly unreachable lacks a column that was just added. | **Not yet attempted** since [the catalog's design](catalog.md) named it. A shard [refuses a plan](history-check.md) whose asterisk predates a column that it has. | None |
 | CRASH-200 | A clone with the original's host names, or of a directory of v0.3, ends the original's nodes on the same etcd. | **Not yet attempted.** [The limit](copies.md) | None |
 | [CRASH-14](bugs/CRASH-14.md) | A frozen, replaced process resumes after a wipe and restarts, and its replacement exits. | **Fixed** with [LOSS-202](bugs/LOSS-202.md), apart from what remains of that | `TestFrozenProcessExitsAfterRestartOfPeers` |
 | [LOSS-25](bugs/LOSS-25.md) | Before the upgrade from v0.3 is finalized, a crafted `INSERT ... SELECT` can make another insert count as a duplicate. | **Not yet attempted** | None |
 | CRASH-201 | The catalog has Kafka passwords in clear text. One key on every machine gives full access for ten years. | **Not yet attempted** | None |
 | [CRASH-202](bugs/CRASH-202.md) | After an erasure is done, values remain in symbol tables, old dictionaries, the query log, held files and the condition of a failed delete. | **Partly.** The query log and the condition of a failed delete are fixed. Held files, and a condition of unknown outcome, are reported. An attempt on the symbol tables slowed the build of every part by 20% to 45%, and was not kept. Old dictionaries are not yet attempted. | `TestDeleteErasesValuesFromQueryLog`, `TestConditionOfFailedDeleteIsErased`, `TestExpectedFailureSymbolTableKeepsPieceOfDeletedRows` |
-| CRASH-203 | Memory can exceed its accounting: a query with a limit of 683 MiB took its process to 1,900. | **Not yet attempted.** [The measurement](expression-memory.md) | None |
+| [CRASH-203](bugs/CRASH-203.md) | Memory can exceed its accounting: a query with a limit of 683 MiB took its process to 1,900. | **Fixed** as far as the node stays near its soft limit, under a real cap. One query can still hold about twice its account while a buffer is copied. [Two related leads](limit-leads-memory.md) are fixed too. | `TestGarbageIsCollectedBeforeLargeAllocation` |
 
 "None" means that the journal names no present test of the case. For the cases that remain, older files name tests that have since been renamed.
 The manual has the present tests of [the drivers](../docs/clients.md#defects-of-drivers), of [retries without a token](../docs/clients.md#retries-that-are-stored-twice) and of [the fault model](../docs/protocol.md#fault-model).

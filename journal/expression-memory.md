@@ -52,7 +52,7 @@ machine was too busy to resolve a change of a few percent. The allocation counts
 
 - A node that is silent from the start of a heavy query still gets a second replica started. A third is never started after two were lost
   or fell silent in mid-query. Stopping after one would fail every query that meets an ordinary crash.
-- Buffers that double leave garbage, so a query at the limit of 683 MiB took its process to about 1,900 MiB, near the collector's soft limit.
+- Buffers that double leave garbage, so a query at the limit of 683 MiB took its process to about 1,900 MiB, near the collector's soft limit. [CRASH-203](bugs/CRASH-203.md) has since bounded that.
 - The final step of one aggregate, such as the sort of `quantilesExact`, was not interrupted. [HANG-12](bugs/HANG-12.md) has fixed the sorts.
 - Compilation is quadratic in the depth of nested conditions, which is at most 490.
 - `transform`, `hasAny` and `indexOf` search linearly, so large arrays are slow, though bounded in memory and cancellable.

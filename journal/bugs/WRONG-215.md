@@ -1,18 +1,41 @@
 # WRONG-215: a SummingMergeTree shows or omits a key with zero sums, depending on the plan
 
-**Open. Found by** a model that wrote none of the code, by reading the manual, which describes it.
+**Found by** a model that wrote none of the code, by reading the manual, which described it.
 
 **Cause.** A query that groups by keys and sums the summed columns skips the combining of rows, and with it the filter that omits a row whose sums are all 0. The sums are right.
-ClickHouse shows such a key until a merge, so either result is one of its own.
+ClickHouse 26.7 shows such a key until a merge, so either result is one of its own. But the manual promises the merged one.
 
-| Option | Why not |
+**Fix.** `plan.ZeroSumMethod` has three exact methods. A statement starts again with the next if one cannot decide.
+
+1. Filter the stored rows. That is exact unless a row has a negative value and no unsigned one above 0. The ranges of granules often decide it without a read.
+2. For sums only, check that each group has a total other than 0 in some column that is no float. A sort holds the groups back until all are checked.
+3. Combine the rows.
+
+A later branch of a streamed `UNION ALL` cannot start again, so it combines if the table has a signed column.
+
+**Cost.** CPU time in ms of `SELECT c, sum(clicks) ... GROUP BY c` for 100 groups, in three rounds on a busy machine. The tables have 6 million rows and 3 million keys.
+
+| Table | Before | After |
+| --- | --- | --- |
+| An unsigned count that is never 0 | 12 to 13 | 9 to 11 |
+| That count is 0 in half of the rows | 12 to 15 | 36 to 63 |
+| Only a signed column, half of it negative | 12 | 28 to 34 |
+| The same, and one group sums to 0 | 12 | 700 to 718 |
+| A view with `count()` and 300,000 keys | 48 to 53 | 59 to 77 |
+
+| Other option | Why not |
 | --- | --- |
-| Always combine | 186 to 207 ms in place of 10 to 18 ms for 6 million rows and 3 million keys, and memory for each key, in the query for which the engine exists |
+| Always combine, or only methods 1 and 3 | Built: 700 ms for every table with one refund. |
 | Omit a group whose totals are 0 | It would omit +5 on one day and -5 on another, which ClickHouse never does. |
-| Filter the stored rows | Exact only if every summed column is unsigned, and it reads all of them |
-| Combine only if a total is 0 | A key with a total other than 0 in an unread column must stay, so a common result such as 0 clicks would run the query twice. |
+| Check only the totals that the query reads | A common result such as 0 clicks would combine the rows. |
+| Look for negative rows in a query of its own | A second round trip for every query, and a second evaluation of each view |
+| Sum each value times a hash of its key | Wrong with a small probability, useless for floats and for `uniq` of a key, and it reads all keys |
 | Never omit a row without `FINAL` | It differs from ClickHouse after a merge, and from the manual. |
 
-The ties of `ReplacingMergeTree` and the date functions that wrap, which the same report lists, are unchanged.
+**The other two cases of the report** are unchanged, after a comparison with ClickHouse 26.7.
 
-**Test.** `TestExpectedFailureZeroSumsDependOnPlan`.
+- Among equal versions of a `ReplacingMergeTree`, ClickHouse keeps the last insert of one shard. Here one row wins across all shards, whose inserts have no order. The greatest values give the same winner on every replica and in every plan.
+- Of 112 calls of 14 date functions at and beyond the ends of four types, 109 equal those of ClickHouse, which wraps too. In the other three the type cannot hold the result, and one system clamps where the other wraps:
+  `toLastDayOfMonth` of 2149-06-06, and `toStartOfDay` of a `Date32` in 2250 and of a `DateTime64` in 1950. Stored keys depend on these functions, so a change would need a function version.
+
+**Test.** `TestZeroSumsDoNotDependOnPlan` compares six combinations of types, stored and as views, with the combined rows. It fails without the fix.

@@ -122,14 +122,6 @@ func TestShortcutsChangeNoAnswer(t *testing.T) {
 	})
 }
 
-// WRONG-215: an aggregation that skips the combining of rows shows a key whose sums are 0.
-func TestExpectedFailureZeroSumsDependOnPlan(t *testing.T) {
-	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
-	runAll(t, node, "CREATE TABLE balances (id UInt8, amount Int64) ENGINE = SummingMergeTree ORDER BY id", "INSERT INTO balances VALUES (1, 5), (1, -5), (2, 7)")
-	expectResult(t, node, "SELECT id, amount FROM balances", "2 7")
-	expectResult(t, node, "SELECT id, sum(amount) FROM balances GROUP BY id ORDER BY id", "1 0, 2 7")
-}
-
 // The sum of each insert fits 64 bits, and the total fits its column.
 func TestViewSumDoesNotWrapBeforeConversion(t *testing.T) {
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]

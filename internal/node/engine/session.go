@@ -35,7 +35,16 @@ type Session struct {
 	InterruptOutput func()
 	OutputSlot      *query.OutputSlot // See query.Request.
 
-	admission query.Admission // Set by ParseQuery.
+	// ParseQuery sets these for a long query.
+	admission   query.Admission
+	releaseTree func()
+}
+
+// ReleaseQuery returns the memory that ParseQuery has reserved, if any. Call it once, when the statement has ended.
+func (s *Session) ReleaseQuery() {
+	if s.releaseTree != nil {
+		s.releaseTree()
+	}
 }
 
 // maxUnadmittedQueryBytes of a query take about as long to parse as to receive and refuse.
@@ -47,14 +56,15 @@ func IsQuery(text string) bool {
 	return strings.EqualFold(word, "SELECT") || strings.EqualFold(word, "WITH")
 }
 
-// ParseQuery parses a text that satisfies IsQuery. A long one is admitted first, and can be refused. session must serve only this statement.
+// ParseQuery parses a text that satisfies IsQuery. A long one is admitted first, and can be refused. session must serve only this statement,
+// and needs ReleaseQuery.
 func (e *Engine) ParseQuery(ctx context.Context, session *Session, text string) (statement sql.Statement, err error) {
 	parse := func() (err error) {
 		statement, err = sql.ParseWithParameters(text, session.Parameters)
 		return err
 	}
 	if len(text) > maxUnadmittedQueryBytes {
-		session.admission, err = e.executor.AdmitAndParse(ctx, session.User.Name, text, parse)
+		session.admission, session.releaseTree, err = e.executor.AdmitAndParse(ctx, session.User.Name, text, parse)
 	} else {
 		err = parse()
 	}

@@ -24,6 +24,9 @@ const (
 	maxPartitionCount = 4000
 	// maxChunkBytes bounds the rows that are converted and completed at once.
 	maxChunkBytes = 32 << 20
+	// A sort key takes at most one in keyShare bytes of the memory for inserts. The sparse index has it twice and uncompressed, so a
+	// build, a merge or a scan needs about 14 times its size, on every replica (journal/limit-leads-memory.md).
+	keyShare = 8
 	// sortBytesPerRow is the memory that sorting takes. A smaller row is charged this much.
 	sortBytesPerRow = 32
 	// vectorOverheadBytes is the memory of a buffered vector besides its values. It dominates in blocks of a few rows.
@@ -86,6 +89,9 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 		}
 		return i.passToSink(block)
 	}
+	if err := i.checkKeySizes(block); err != nil {
+		return err
+	}
 	if i.table.IsRollupSource() {
 		if err := i.service.config.CheckViews(i.ctx, i.table, block, i.service.config.FindTable); err != nil {
 			return err
@@ -113,6 +119,32 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 		}
 	}
 	return i.bufferBlock(block, partitions, batch)
+}
+
+// checkKeySizes refuses a row whose sort key exceeds maxKeyBytes, unless it is acknowledged already.
+func (i *Insert) checkKeySizes(block *column.Block) error {
+	limitBytes, totalBytes := i.service.maxKeyBytes, 0
+	for index := range i.table.Columns {
+		if slices.Contains(i.table.SortKey, i.table.Columns[index].ID) {
+			totalBytes += block.Vectors[index].SizeBytes()
+		}
+	}
+	if totalBytes <= limitBytes || i.options.SkipsRanges {
+		return nil
+	}
+	sizes := make([]int, block.RowCount)
+	for index := range i.table.Columns {
+		if _, isFixed := block.Vectors[index].(column.FixedWidth); isFixed || !slices.Contains(i.table.SortKey, i.table.Columns[index].ID) {
+			continue
+		}
+		for row := range sizes {
+			if sizes[row] += column.MeasureRange(block.Vectors[index], row, row+1); sizes[row] > limitBytes {
+				return errcode.New(errcode.IncorrectData, "row %d, column %q: the sort key exceeds %d bytes, which is 1/64 of limits.memory_mib",
+					i.result.RowCount+uint64(row)+1, i.table.Columns[index].Name, limitBytes)
+			}
+		}
+	}
+	return nil
 }
 
 // hashBatch takes a batch as it was read, converted, completed and split.

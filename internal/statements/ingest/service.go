@@ -148,6 +148,7 @@ type Service struct {
 	liveLane, bulkLane lane
 	combiner           combiner
 	spillBytes         int64 // The most that one insert keeps in memory.
+	maxKeyBytes        int   // Of the sort key of one row.
 	scheduler          *scheduler.Scheduler
 	// The inserts that other nodes have relayed are flows of their own.
 	flows, relayedFlows  flowTable
@@ -181,6 +182,7 @@ func New(config Config) (*Service, error) {
 		},
 		maxLiveVolumeBytes: max(coreCount*liveVolumeBytesPerCore, maxLiveInsertBytes),
 		spillBytes:         min(memoryBytes*3/4, maxBufferedBytes),
+		maxKeyBytes:        int(memoryBytes / keyShare),
 	}
 	s.contents = contentid.NewService(contentid.Config{
 		Shards: config.Shards, Catalog: config.Catalog, FormatVersion: config.FormatVersion, MayHaveOlderInserts: config.MayHaveOlderInserts,

@@ -13,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
 )
 
 // This file refuses queries under overload. Only the coordinator does so, before the fan-out: it compares the priority of the query
@@ -131,23 +132,37 @@ func (e *Executor) admit(admission *Admission, stage string) error {
 }
 
 // AdmitAndParse is for a query whose text is too long to be parsed before its admission. It calls parse in a slot, unless it refuses the
-// query. The Request must have the result.
-func (e *Executor) AdmitAndParse(ctx context.Context, userName, text string, parse func() error) (admission Admission, err error) {
+// query. The Request must have admission. Unless it fails, the caller must call releaseTree when the statement has ended.
+func (e *Executor) AdmitAndParse(ctx context.Context, userName, text string, parse func() error) (admission Admission, releaseTree func(), err error) {
 	admission = e.drawAdmission(userName, text)
 	if err := e.admit(&admission, "parse"); err != nil {
-		return Admission{}, err
+		return Admission{}, nil, err
 	}
+	if releaseTree, err = e.trees.reserveTree(ctx, len(text)); err != nil {
+		if ctx.Err() == nil {
+			refusedMetric.WithLabelValues("parse").Inc()
+		}
+		return Admission{}, nil, err
+	}
+	if err := operator.CatchPanic(func() error { return e.parseInSlot(ctx, admission, parse) }); err != nil {
+		releaseTree()
+		return Admission{}, nil, err
+	}
+	return admission, releaseTree, nil
+}
+
+func (e *Executor) parseInSlot(ctx context.Context, admission Admission, parse func() error) error {
 	task := e.scheduler.NewStatement(admission.arrivalTime, admission.Priority)
 	defer task.Finish()
 	if err := e.waitForStart(ctx, task, func() {}); err != nil {
-		return Admission{}, err
+		return err
 	}
 	worker := task.NewComputingWorker()
 	defer worker.Release()
 	if err := worker.Acquire(ctx); err != nil {
-		return Admission{}, err
+		return err
 	}
-	return admission, parse()
+	return parse()
 }
 
 // newTask returns the task of this node's work for s. The caller must call Finish.

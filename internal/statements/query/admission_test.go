@@ -78,7 +78,7 @@ func TestCoordinatorRefusesBeforeFanOut(t *testing.T) {
 	node.executor.thresholds.highest, node.executor.thresholds.receiveTime = announcement{NodeName: "s9r1", Threshold: 1000}, time.Now().Add(time.Hour)
 	_, _, err := node.runFormatted(countQuery, "TSV")
 	checkError(t, err, errcode.TooManySimultaneousQueries, "query refused")
-	_, parseError := node.executor.AdmitAndParse(t.Context(), "", "", func() error { return errors.New("parsed") })
+	_, _, parseError := node.executor.AdmitAndParse(t.Context(), "", "", func() error { return errors.New("parsed") })
 	if !errcode.IsRetryable(err) || !errors.Is(parseError, scheduler.ErrOverloaded) || snapshotCount.Load() != 0 {
 		t.Errorf("errors %v and %v after %d snapshots, expected retryable refusals without any", err, parseError, snapshotCount.Load())
 	}

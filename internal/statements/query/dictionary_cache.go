@@ -35,8 +35,31 @@ var dictionaryMethod = peer.NewStreamMethod[plan.DictionaryKey]("query.dictionar
 // dictionaryCache is safe for concurrent use.
 type dictionaryCache struct {
 	memory  *operator.Memory
-	mutex   sync.Mutex // Guards entries and their fields.
+	mutex   sync.Mutex // Guards loads, and entries with their fields.
 	entries map[plan.DictionaryKey]*cachedDictionary
+	loads   map[plan.DictionaryKey]*dictionaryLoad
+}
+
+// dictionaryLoad is a statement or a fragment that reads a dictionary, which others then take from the cache.
+type dictionaryLoad struct {
+	session *session
+	ended   chan struct{}
+}
+
+// isAwaitedBy reports whether waiter may wait for the load. A statement that was restarted for memory waits for older ones,
+// which must not wait for it in turn. A write does not wait behind queries.
+func (l *dictionaryLoad) isAwaitedBy(waiter *session) bool {
+	return (l.session.MemoryRestartCount == 0 || l.session.Now.Before(waiter.Now)) && (l.session.IsForWrite || !waiter.IsForWrite)
+}
+
+func newDictionaryCache(nodeMemory *operator.Memory) *dictionaryCache {
+	c := &dictionaryCache{entries: map[plan.DictionaryKey]*cachedDictionary{}, loads: map[plan.DictionaryKey]*dictionaryLoad{}}
+	c.memory = nodeMemory.NewCache("the dictionaries", nodeMemory.GetLimitBytes()/dictionaryShare, func(sizeBytes int64) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.shrinkTo(c.memory.GetUsedBytes() - sizeBytes)
+	})
+	return c
 }
 
 type cachedDictionary struct {
@@ -47,17 +70,72 @@ type cachedDictionary struct {
 	idleTimer   *time.Timer
 }
 
-// acquire returns the entry of key, which stays until ctx ends. If there is none, it stores the optional loaded, provided that it fits.
-func (c *dictionaryCache) acquire(ctx context.Context, key plan.DictionaryKey, loaded *plan.Data) (data plan.Data, isCached bool) {
+// acquireOrLoad returns the entry of key, which stays until ctx ends. If there is none, it waits for a concurrent load, through
+// runWait, or calls load and stores the result, provided that it fits.
+func (c *dictionaryCache) acquireOrLoad(ctx context.Context, key plan.DictionaryKey, s *session, runWait func(wait func() error) error,
+	load func() (plan.Data, error),
+) (data plan.Data, isCached bool, err error) {
+	own := &dictionaryLoad{session: s, ended: make(chan struct{})}
+	for {
+		data, isCached, running := c.acquireOrBeginLoad(ctx, key, own)
+		if isCached {
+			return data, true, nil
+		}
+		if running == own {
+			defer c.endLoad(key, own)
+			break
+		}
+		if !running.isAwaitedBy(s) {
+			break
+		}
+		err := runWait(func() error {
+			select {
+			case <-running.ended:
+			case <-ctx.Done():
+			}
+			return ctx.Err()
+		})
+		if err != nil {
+			return plan.Data{}, false, err
+		}
+	}
+	if data, err = load(); err != nil {
+		return plan.Data{}, false, err
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	entry := c.entries[key]
-	if entry == nil && loaded != nil {
-		entry = c.addEntry(key, *loaded)
+	if entry == nil {
+		entry = c.addEntry(key, data)
 	}
 	if entry == nil {
-		return plan.Data{}, false
+		return data, false, nil
 	}
+	return c.acquireEntry(ctx, entry), true, nil
+}
+
+// acquireOrBeginLoad returns the entry of key, or else its running load. If there is none, that is own, which can be nil.
+func (c *dictionaryCache) acquireOrBeginLoad(ctx context.Context, key plan.DictionaryKey, own *dictionaryLoad) (data plan.Data, isCached bool, running *dictionaryLoad) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if entry := c.entries[key]; entry != nil {
+		return c.acquireEntry(ctx, entry), true, nil
+	}
+	if c.loads[key] == nil && own != nil {
+		c.loads[key] = own
+	}
+	return plan.Data{}, false, c.loads[key]
+}
+
+func (c *dictionaryCache) endLoad(key plan.DictionaryKey, load *dictionaryLoad) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.loads, key)
+	close(load.ended)
+}
+
+// acquireEntry keeps entry until ctx ends. The caller holds c.mutex.
+func (c *dictionaryCache) acquireEntry(ctx context.Context, entry *cachedDictionary) plan.Data {
 	entry.userCount++
 	context.AfterFunc(ctx, func() {
 		c.mutex.Lock()
@@ -65,20 +143,19 @@ func (c *dictionaryCache) acquire(ctx context.Context, key plan.DictionaryKey, l
 		entry.userCount, entry.lastUseTime = entry.userCount-1, time.Now()
 		entry.idleTimer.Reset(dictionaryIdleTimeout)
 	})
-	return entry.data, true
+	return entry.data
 }
 
 // addEntry removes the other states of the dictionary, and then the least recently used entries until data fits. It returns nil otherwise.
 func (c *dictionaryCache) addEntry(key plan.DictionaryKey, data plan.Data) *cachedDictionary {
 	sizeBytes := column.MeasureCapacity(&column.Tuple{Fields: data.Block.Vectors}) + data.Dictionary.SizeBytes
-	keys := slices.SortedFunc(maps.Keys(c.entries), func(a, b plan.DictionaryKey) int { return c.entries[a].lastUseTime.Compare(c.entries[b].lastUseTime) })
-	for _, other := range keys {
+	for other := range c.entries {
 		if other.UUID == key.UUID {
 			c.removeUnused(other)
 		}
 	}
-	for limitBytes := c.memory.GetLimitBytes(); len(keys) > 0 && int64(sizeBytes) <= limitBytes && c.memory.GetUsedBytes()+int64(sizeBytes) > limitBytes; keys = keys[1:] {
-		c.removeUnused(keys[0])
+	if remainingBytes := c.memory.GetLimitBytes() - int64(sizeBytes); remainingBytes >= 0 {
+		c.shrinkTo(remainingBytes)
 	}
 	entry := &cachedDictionary{data: data, reservation: c.memory.NewReservation()}
 	if entry.reservation.Reserve(sizeBytes) != nil {
@@ -91,6 +168,14 @@ func (c *dictionaryCache) addEntry(key plan.DictionaryKey, data plan.Data) *cach
 	})
 	c.entries[key] = entry
 	return entry
+}
+
+// shrinkTo removes unused entries, from the least recently used, until all take at most limitBytes.
+func (c *dictionaryCache) shrinkTo(limitBytes int64) {
+	keys := slices.SortedFunc(maps.Keys(c.entries), func(a, b plan.DictionaryKey) int { return c.entries[a].lastUseTime.Compare(c.entries[b].lastUseTime) })
+	for ; len(keys) > 0 && c.memory.GetUsedBytes() > limitBytes; keys = keys[1:] {
+		c.removeUnused(keys[0])
+	}
 }
 
 func (c *dictionaryCache) removeUnused(key plan.DictionaryKey) {
@@ -125,27 +210,20 @@ func (x *execution) ReadTableState(ctx context.Context, probe *plan.Pipeline) (s
 	return state, nil
 }
 
-// FindDictionary implements plan.DictionaryCache.
-func (x *execution) FindDictionary(key plan.DictionaryKey) (plan.Data, bool) {
-	data, isCached := x.dictionaries.acquire(x.leaseContext, key, nil)
-	if !isCached {
-		return plan.Data{}, false
+// LoadDictionary implements plan.DictionaryCache.
+func (x *execution) LoadDictionary(key plan.DictionaryKey, load func() (plan.Data, error)) (plan.Data, error) {
+	runWait := func(wait func() error) error { return x.runWithoutSlot(x.leaseContext, wait) }
+	data, isCached, err := x.dictionaries.acquireOrLoad(x.leaseContext, key, &x.session, runWait, load)
+	if isCached {
+		data = locateDictionary(data, key, x.node.Name)
 	}
-	return locateDictionary(data, key, x.node.Name), true
-}
-
-// StoreDictionary implements plan.DictionaryCache.
-func (x *execution) StoreDictionary(key plan.DictionaryKey, data plan.Data) plan.Data {
-	if cached, isCached := x.dictionaries.acquire(x.leaseContext, key, &data); isCached {
-		return locateDictionary(cached, key, x.node.Name)
-	}
-	return data
+	return data, err
 }
 
 func (e *Executor) serveDictionary(ctx context.Context, key *plan.DictionaryKey, stream *peer.Stream) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	data, isCached := e.dictionaries.acquire(ctx, *key, nil)
+	data, isCached, _ := e.dictionaries.acquireOrBeginLoad(ctx, *key, nil)
 	if !isCached {
 		return errcode.New(errcode.Aborted, "the statement that has read dictionary %s has ended", key.UUID)
 	}
@@ -163,16 +241,17 @@ func (e *Executor) serveDictionary(ctx context.Context, key *plan.DictionaryKey,
 
 // openDictionary returns the cached dictionary that a fragment names. It stays in the cache of this node until ctx ends, if it fits.
 func (r *fragmentRun) openDictionary(ctx context.Context, named *plan.DictionaryIndex) (plan.Data, error) {
-	cache := &r.executor.dictionaries
-	data, isCached := cache.acquire(ctx, named.Key, nil)
-	if !isCached {
-		fetched, err := r.fetchDictionary(ctx, named)
-		if err != nil {
-			return plan.Data{}, err
-		}
-		if data, isCached = cache.acquire(ctx, named.Key, &fetched); !isCached {
-			data = fetched
-		}
+	runWait := func(wait func() error) error { // The load has timeouts of its own.
+		r.hasWaited.Store(true)
+		r.counters.ComputingCount.Add(1)
+		defer r.counters.ComputingCount.Add(-1)
+		return wait()
+	}
+	data, _, err := r.executor.dictionaries.acquireOrLoad(ctx, named.Key, &r.fragment.Session, runWait, func() (plan.Data, error) {
+		return r.fetchDictionary(ctx, named)
+	})
+	if err != nil {
+		return plan.Data{}, err
 	}
 	return locateDictionary(data, named.Key, named.Holder), nil
 }

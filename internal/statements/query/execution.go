@@ -41,6 +41,8 @@ type session struct {
 	IsForWrite  bool `cbor:",omitempty"`
 	// IsArchive says that the query computes the archive of a view. A salvage waits for that, and then judges its inserts against it.
 	IsArchive bool `cbor:",omitempty"`
+
+	zeroSumMethod plan.ZeroSumMethod // Only the coordinator has it.
 }
 
 // execution is one statement on its coordinator. It implements plan.Host.

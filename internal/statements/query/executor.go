@@ -144,8 +144,9 @@ type Executor struct {
 	replicaQueues     replicaQueues
 	shapes            shapeCounter
 	retries           retryBudget
+	trees             *treeBudget
 	leases            leaseTable
-	dictionaries      dictionaryCache
+	dictionaries      *dictionaryCache
 	units             unitCache
 	// maximumDirectShards is the shard count above which a fragment goes through relays.
 	maximumDirectShards int
@@ -158,11 +159,12 @@ func New(config Config) *Executor {
 	e.memory.SetDisk(config.Disk)
 	e.allTrackedMemory = operator.NewMemory(nil, "", limitBytes/trackedShare)
 	e.scheduler, e.units.limitBytes = scheduler.Default, int(limitBytes/unitCacheShare)
+	e.trees = newTreeBudget(limitBytes / treeShare)
 	e.node, _ = config.Topology.FindNode(config.NodeName)
 	e.thresholds.subscribers = map[string]time.Time{}
 	e.leases.entries = map[string]*leaseEntry{}
 	e.maximumDirectShards = defaultMaximumDirectShards
-	e.dictionaries.memory, e.dictionaries.entries = operator.NewMemory(e.memory, "the dictionaries", limitBytes/dictionaryShare), map[plan.DictionaryKey]*cachedDictionary{}
+	e.dictionaries = newDictionaryCache(e.memory)
 	dictionaryMethod.Handle(config.PeerServer, e.serveDictionary)
 	bucketMethod.Handle(config.PeerServer, e.serveBucket)
 	queueDelayMethod.Handle(config.PeerServer, e.serveQueueDelay)
@@ -229,7 +231,7 @@ func (e *Executor) executeWithAnalysis(ctx context.Context, request Request, ana
 	}
 	hasLimit := false
 	x, err := e.runWithRestarts(ctx, request, func(ctx context.Context, x *execution) error {
-		options := plan.Options{ClusterName: e.config.Topology.ClusterName, Settings: request.Settings, Parameters: request.Parameters, Dictionaries: x}
+		options := plan.Options{ClusterName: e.config.Topology.ClusterName, Settings: request.Settings, Parameters: request.Parameters, Dictionaries: x, ZeroSumMethod: x.session.zeroSumMethod}
 		options.CheckUnscopedRead, options.Archive, options.NeedsOnlyTypes = request.CheckUnscopedRead, request.Archive, request.needsOnlyTypes
 		statement, err := analyze(ctx, x, options)
 		if err == nil {

@@ -8,10 +8,11 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
 )
 
-// This file starts a statement again if others took its memory, it lost a node of its exchange or it lacks queued inserts,
-// and the client has seen nothing.
+// This file starts a statement again if others took its memory, it lost a node of its exchange, it lacks queued inserts or it
+// needs another plan.ZeroSumMethod, and the client has seen nothing.
 
 const (
 	// maximumMemoryRestarts does not count preemptions, which end with the last older statement.
@@ -42,6 +43,8 @@ func (e *Executor) runWithRestarts(ctx context.Context, request Request, run fun
 			if err := e.waitForQueue(ctx, &s, &queue, queued); err != nil {
 				return x, err
 			}
+		case plan.NeedsNextZeroSumMethod(err) && s.zeroSumMethod < plan.CombineRows && x.canRestart():
+			s.zeroSumMethod++
 		case err == nil || ctx.Err() != nil || errcode.IsPermanent(err) || !x.canRestart():
 			return x, err
 		case s.MemoryRestartCount > 0 && time.Since(startTime) >= e.timing.admissionTimeout:

@@ -29,7 +29,7 @@ func TestEveryStageOfQueryNeedsSlot(t *testing.T) {
 	checkError(t, err, errcode.TimeoutExceeded, "max_execution_time")
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	_, err = node.executor.AdmitAndParse(ctx, "", "", func() error { return nil })
+	_, _, err = node.executor.AdmitAndParse(ctx, "", "", func() error { return nil })
 	checkError(t, err, errcode.TimeoutExceeded, "")
 	if actual, _, err := node.runFormatted("SELECT 1", "TSV"); err != nil || actual != "1\n" {
 		t.Errorf("result %q and error %v without a stored table, expected 1", actual, err)

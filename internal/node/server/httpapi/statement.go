@@ -80,6 +80,7 @@ func (s *Server) serveStatement(w http.ResponseWriter, r *http.Request) {
 	defer x.response.memory.release()
 	x.textMemory = memory.NewReservation()
 	defer x.textMemory.Release()
+	defer x.session.ReleaseQuery()
 	user, err := s.config.Authenticator.AuthenticateRequest(r)
 	if err == nil {
 		defer clientconn.BeginRequest(r.Context())()                  // Until here, the connection limit can close the connection.

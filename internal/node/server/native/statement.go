@@ -143,6 +143,7 @@ func (s *statement) run() (err error) {
 	}
 	if engine.IsQuery(s.query.text) {
 		s.releaseAdmission() // The query can wait for its start, and must not hold the memory of inserts meanwhile.
+		defer session.ReleaseQuery()
 		parsed, err = s.server.config.Engine.ParseQuery(s.ctx, &session, s.query.text)
 	} else {
 		parsed, err = sql.ParseWithParameters(s.query.text, session.Parameters)

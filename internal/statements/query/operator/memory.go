@@ -31,6 +31,9 @@ type Memory struct {
 	hasEnded             atomic.Bool // Release has been called.
 	account              *account    // Set by OpenAccount.
 	arbiter              arbiter     // Used only without a parent.
+	// cache, if not nil, is the child that evictUnused shrinks. See NewCache.
+	cache       *Memory
+	evictUnused func(sizeBytes int64)
 
 	startedWriteCount, finishedWriteCount atomic.Uint64 // See CountWrites.
 }
@@ -51,6 +54,13 @@ func (m *Memory) NewGuaranteedShare() *Memory {
 	share := NewMemory(m, "", 0)
 	share.guaranteedBytes = m.limitBytes / reservedShare
 	return share
+}
+
+// NewCache returns the one child of m, which has no parent, whose contents can be dropped. Before any other user of m is preempted
+// or refused, evictUnused is asked to release sizeBytes. It must not allocate from m.
+func (m *Memory) NewCache(name string, limitBytes int64, evictUnused func(sizeBytes int64)) *Memory {
+	m.cache, m.evictUnused = NewMemory(m, name, limitBytes), evictUnused
+	return m.cache
 }
 
 // SetDisk lets the users of m, and of its later descendants, spill to disk.
@@ -153,7 +163,12 @@ func (m *Memory) count(deltaBytes int64) {
 // checkLimits fails if extraBytes more would exceed a limit. The error is permanent unless other queries are its cause.
 func (m *Memory) checkLimits(extraBytes int64) error {
 	var requester *account
-	for queryBytes := int64(0); m != nil; m = m.parent {
+	for queryBytes, origin := int64(0), m; m != nil; m = m.parent {
+		if m.cache != nil && m.cache != origin && m.cache.GetUsedBytes() > 0 {
+			if excessBytes := m.usedBytes.Load() + extraBytes - (m.limitBytes - m.limitBytes/reservedShare); excessBytes > 0 {
+				m.evictUnused(excessBytes)
+			}
+		}
 		usedBytes := m.usedBytes.Load() + extraBytes
 		if m.guaranteedBytes > 0 {
 			if usedBytes <= m.guaranteedBytes {
@@ -192,6 +207,8 @@ func (m *Memory) RunReserved(sizeBytes int, run func() error) error {
 type Reservation struct {
 	memory    *Memory
 	sizeBytes int
+	// checkedBytes is the size at which the heap was last checked for room.
+	checkedBytes int
 }
 
 // NewReservation returns a reservation of 0 bytes.
@@ -204,7 +221,13 @@ func (r *Reservation) Resize(sizeBytes int) error {
 	}
 	deltaBytes := sizeBytes - r.sizeBytes
 	r.sizeBytes = sizeBytes
-	return r.memory.add(int64(deltaBytes))
+	err := r.memory.add(int64(deltaBytes))
+	// The object can next be copied to twice its size. The buffers that it has outgrown must be gone by then.
+	if r.checkedBytes = min(r.checkedBytes, sizeBytes); err == nil && sizeBytes > r.checkedBytes+r.checkedBytes/8 {
+		r.checkedBytes = sizeBytes
+		collectBeforeAllocation(2 * sizeBytes)
+	}
+	return err
 }
 
 // Reserve raises the reservation to sizeBytes before they are allocated. A refused request is not counted, so that it

@@ -50,6 +50,7 @@ type Options struct {
 	Dictionaries      DictionaryCache // Optional.
 	// NeedsOnlyTypes takes each dictionary and each subquery of IN as empty, so the plan must not run.
 	NeedsOnlyTypes bool
+	ZeroSumMethod  ZeroSumMethod
 
 	isProjection bool
 	isStored     bool // The keys and calls of an aggregation are those of stored states, so they stay as written.

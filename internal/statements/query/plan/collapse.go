@@ -21,6 +21,8 @@ type collapse struct {
 	names []string
 	// functions has the aggregate function of each of names that is not a key.
 	functions map[string]string
+	// sumNames lists the summed columns among names, if those steps omit a row whose sums are all 0.
+	sumNames []string
 }
 
 // setFunctionVersion makes the analyzer bind calls with version until restore is called.
@@ -74,10 +76,8 @@ func (a *analyzer) addCollapse(pipeline *Pipeline, table *schema.Table, columns 
 		}
 		call.Name = a.newName(call.Function+"()", function.ResultType)
 		var result sql.Expression = sql.NewIdentifier(call.Name)
-		if stored.IsSummed && stored.Type.Nullable { // A row counts unless each sum is the default of its type.
-			sums = append(sums, sql.NewCall("isNotNull", result))
-		} else if stored.IsSummed {
-			sums = append(sums, sql.NewCall("notEquals", result, &sql.Literal{Value: uint64(0)}))
+		if stored.IsSummed { // A row counts unless each sum is the default of its type.
+			sums = append(sums, a.newNonzeroCondition(call.Name))
 		}
 		if stored.IsSummed && stored.Type.Kind.IsInteger() {
 			if result, err = a.checkSumRange(pipeline, step, call, stored); err != nil {
@@ -98,6 +98,9 @@ func (a *analyzer) addCollapse(pipeline *Pipeline, table *schema.Table, columns 
 	names, err := a.addColumns(pipeline, results...)
 	for position, name := range names {
 		columns[valueIndexes[position]].column, description.functions[name] = name, functions[position]
+		if !hasStates && table.FindColumnByID(pipeline.Source.Columns[valueIndexes[position]].ID).IsSummed {
+			description.sumNames = append(description.sumNames, name)
+		}
 	}
 	description.stepCount, description.names = len(pipeline.Steps), column.MapSlice(columns, func(c scopeColumn) string { return c.column })
 	if !isFinal || sums == nil { // FINAL must also omit the rows whose sums are all 0.
@@ -168,15 +171,19 @@ func getCollapseFunction(stored *schema.Column) string {
 }
 
 // omitCollapse removes the steps that combine rows if the next aggregation has the same result without them.
-func omitCollapse(pipeline *Pipeline) {
+func (a *analyzer) omitCollapse(pipeline *Pipeline) {
 	description := pipeline.Source.collapse
 	if pipeline.Source.collapse = nil; description == nil || !description.isRepeatedBy(pipeline.Steps[description.stepCount:]) {
+		return
+	}
+	steps := a.omitZeroSums(pipeline, description)
+	if steps == nil {
 		return
 	}
 	for index, name := range description.names {
 		pipeline.Source.Columns[index].Name = name
 	}
-	pipeline.Steps = pipeline.Steps[description.stepCount:]
+	pipeline.Steps = steps
 }
 
 // ignoresDuplicates lists aggregate functions whose result does not depend on how often a value occurs.

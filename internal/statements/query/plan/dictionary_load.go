@@ -37,9 +37,8 @@ type DictionaryIndex struct {
 type DictionaryCache interface {
 	// ReadTableState runs probe, and describes the rows of its table that the statement sees. It returns the empty string if a shard is omitted.
 	ReadTableState(ctx context.Context, probe *Pipeline) (string, error)
-	FindDictionary(key DictionaryKey) (data Data, isCached bool)
-	// StoreDictionary returns data, or its cached equivalent.
-	StoreDictionary(key DictionaryKey, data Data) Data
+	// LoadDictionary returns the cached rows of key, or else the result of load. Concurrent statements share one call of it.
+	LoadDictionary(key DictionaryKey, load func() (Data, error)) (Data, error)
 }
 
 // loadDictionary returns the dictionary whose name is the value of a resolved expression.
@@ -97,14 +96,7 @@ func (b *binder) readDictionary(definition *schema.Table) (Data, error) {
 		return b.collectDictionary(definition, rows)
 	}
 	key := DictionaryKey{UUID: definition.UUID, SourceHash: sha256.Sum256(fmt.Append(nil, b.resolvedUUIDs[firstIndex:], states))}
-	if data, isCached := cache.FindDictionary(key); isCached {
-		return data, nil
-	}
-	data, err := b.collectDictionary(definition, rows)
-	if err != nil {
-		return Data{}, err
-	}
-	return cache.StoreDictionary(key, data), nil
+	return cache.LoadDictionary(key, func() (Data, error) { return b.collectDictionary(definition, rows) })
 }
 
 // readSourceStates describes the states of the tables that pipeline reads. It returns the empty string unless they determine its rows.

@@ -14,7 +14,7 @@ import (
 // the columns that nothing uses and sets the Output of each step. It changes and returns pipeline.
 func (a *analyzer) optimizePipeline(pipeline *Pipeline) *Pipeline {
 	defer a.suspendTimeZone()() // The calls of the steps have their zones.
-	omitCollapse(pipeline)
+	a.omitCollapse(pipeline)
 	a.shortenReplacement(pipeline)
 	a.pushFilters(pipeline)
 	a.pushAggregation(pipeline)
@@ -385,12 +385,15 @@ func (a *analyzer) pruneColumns(pipeline *Pipeline) {
 		isDefined := func(name string) bool { return defined[name] }
 		if step.Join != nil {
 			step.Join.Right.Output = slices.DeleteFunc(slices.Clone(used), func(name string) bool { return !isDefined(name) })
+			step.Join.Right.followsOutput = pipeline.followsOutput
 			a.optimizePipeline(step.Join.Right)
 		}
 		used = slices.DeleteFunc(used, isDefined)
 	}
 	pipeline.Source.keepColumns(used)
-	for _, branch := range pipeline.Source.Union {
+	isStreamed := !slices.ContainsFunc(pipeline.Steps, waitsForAllRows)
+	for index, branch := range pipeline.Source.Union {
+		branch.followsOutput = pipeline.followsOutput || isStreamed && index > 0
 		a.optimizePipeline(branch)
 	}
 }

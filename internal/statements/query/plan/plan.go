@@ -40,6 +40,8 @@ type Pipeline struct {
 	Steps  []Step
 	// Output lists the columns of the result. A name can repeat.
 	Output []string
+
+	followsOutput bool // The result of its statement can have begun when it runs, so that cannot start again.
 }
 
 // Source has exactly one of Table, Virtual, Numbers and Union.
