@@ -54,6 +54,23 @@ func TestDictionaryIsReadOnceForEachStateOfSource(t *testing.T) {
 	}
 }
 
+// The bounds are constants of the plan, and not expressions of its rows.
+func TestDictionaryWithTimeInBoundIsNotCached(t *testing.T) {
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	runQuery(t, node, "CREATE TABLE ids ORDER BY id AS SELECT number AS id FROM numbers(200)")
+	for clause, isCached := range map[string]bool{
+		"LIMIT 5": true, "LIMIT 1 + toUInt64(now()) % 5": false, "LIMIT 1 + rand() % 5 BY id": false,
+		"WITH FILL TO 300": true, "WITH FILL TO 300 + toUInt64(now()) % 5": false, "WITH FILL TO 300 STEP 1 + toUInt64(now()) % 5": false,
+	} {
+		runQuery(t, node, "CREATE OR REPLACE DICTIONARY d (id UInt64) PRIMARY KEY id LAYOUT(HASHED()) SOURCE(CLICKHOUSE(QUERY 'SELECT id FROM ids ORDER BY id "+clause+"'))")
+		runScript(t, node, "SELECT dictHas(d, 0) => 1")
+		_, err := node.ExecuteWithRetries(t, client.Request{Query: "SELECT dictHas(d, 0) SETTINGS max_rows_to_read = 100"})
+		if isRead := err != nil && strings.Contains(err.Error(), "max_rows_to_read"); isRead == isCached {
+			t.Errorf("%s: error %v of the second lookup, expected isCached = %t", clause, err, isCached)
+		}
+	}
+}
+
 func TestDictionaryHasAllShardsWithReplicaScope(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{Shards: 2})
 	runScript(t, cluster.Nodes[0], `

@@ -84,6 +84,7 @@ type analyzer struct {
 	viewDepth     int
 	dictionaries  map[sql.TableName]*dictionary
 	lookupCount   int      // Of the calls that read a dictionary.
+	volatileCount int      // Of the constants, such as a LIMIT, that can differ in the next statement.
 	resolvedUUIDs []string // Of each reference to a table or a named query.
 	timeZone      string   // See applyTimeZone.
 	// functionVersion is that of the expression that is being bound.

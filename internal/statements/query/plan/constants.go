@@ -256,7 +256,9 @@ func (a *analyzer) evaluateConstant(e sql.Expression, clause string) (expr.Const
 	if err := a.applyTimeZone(&e); err != nil {
 		return expr.Constant{}, err
 	}
-	constant, err := expr.EvaluateConstant(e, a.host.GetExpressionOptions())
+	options := a.host.GetExpressionOptions()
+	options.OnNondeterministic = func() { a.volatileCount++ }
+	constant, err := expr.EvaluateConstant(e, options)
 	if nullable, ok := constant.Value.(*column.Nullable); ok && err == nil {
 		if nullable.Nulls[0] != 0 {
 			return expr.Constant{}, errcode.New(errcode.BadArguments, "%s must not be NULL", clause)

@@ -67,6 +67,13 @@ func listExpressions(steps []Step) (expressions []sql.Expression) {
 		if step.Join != nil {
 			expressions = append(expressions, step.Join.Condition.Expression)
 		}
+		if fill := step.Fill; fill != nil {
+			for _, e := range []Expression{fill.From, fill.To, fill.Next} {
+				if e.Expression != nil {
+					expressions = append(expressions, e.Expression)
+				}
+			}
+		}
 		for _, computed := range step.Compute {
 			expressions = append(expressions, computed.Expression.Expression)
 		}

@@ -81,13 +81,13 @@ func (b *binder) readDictionary(definition *schema.Table) (Data, error) {
 	// The result of a lookup does not depend on the settings of the SELECT that has it.
 	source := &binder{analyzer: b.analyzer, with: &withScope{settings: b.with.settings}}
 	source.with.settings.AdditionalTableFilters, source.with.settings.JoinUseNulls, source.with.settings.AsteriskHasMaterialized = "{}", false, false
-	firstIndex, nestedCount := len(b.resolvedUUIDs), b.subqueryCount+b.lookupCount
+	firstIndex, nestedCount := len(b.resolvedUUIDs), b.subqueryCount+b.lookupCount+b.volatileCount
 	rows, err := source.expandNamedQuery(definition)
 	if err != nil {
 		return Data{}, err
 	}
 	cache, states := b.options.Dictionaries, ""
-	if cache != nil && !b.options.NeedsOnlyTypes && nestedCount == b.subqueryCount+b.lookupCount {
+	if cache != nil && !b.options.NeedsOnlyTypes && nestedCount == b.subqueryCount+b.lookupCount+b.volatileCount {
 		if states, err = b.readSourceStates(rows.pipeline); err != nil {
 			return Data{}, err
 		}
