@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"syscall"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
@@ -37,11 +37,7 @@ func (g *group) enqueueDiskCall(call func() error) {
 
 // enqueueFileCall is enqueueDiskCall for a call that can be repeated. It waits for a free file descriptor, like a stalled disk.
 func (g *group) enqueueFileCall(call func() error) {
-	g.enqueueDiskCall(func() error { return g.retryFileCall(call, isDescriptorShortage) })
-}
-
-func isDescriptorShortage(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+	g.enqueueDiskCall(func() error { return g.retryFileCall(call, durable.IsDescriptorShortage) })
 }
 
 // retryFileCall repeats call while isTransient holds for its error and the group runs. It lowers the health meanwhile.

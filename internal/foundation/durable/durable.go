@@ -5,12 +5,18 @@ package durable
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // DirectoryMode is the mode of new directories.
 const DirectoryMode = 0o750
+
+// IsDescriptorShortage reports whether a call has failed only because no file descriptor was free. It can then be repeated.
+func IsDescriptorShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
 
 // SyncDirectory makes the names in the directory at path durable.
 func SyncDirectory(filesystem vfs.FS, path string) error {

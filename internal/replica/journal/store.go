@@ -72,7 +72,7 @@ type Store struct {
 // Open opens or creates the database. A corrupt one is renamed and replaced by an empty one, so that
 // its groups start as recovering.
 func Open(config Config) (*Store, error) {
-	config.CacheBytes = max(config.CacheBytes, minCacheBytes)
+	config.CacheBytes, config.FS = max(config.CacheBytes, minCacheBytes), descriptorWaitingFS{config.FS}
 	s := &Store{config: config, blockCache: newBlockCache(), syncNeeded: make(chan struct{}, 1), syncDone: make(chan struct{})}
 	if err := s.checkCompatibility(); err != nil {
 		return nil, fmt.Errorf("check the format of the journal in %s: %w", config.Directory, err)
