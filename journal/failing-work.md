@@ -11,7 +11,7 @@ the problem has the error, and a gauge feeds an alert. A new loop needs one call
 | --- | --- | --- |
 | Deletes, expiries | Reported | The same |
 | Fetches, the transfer of a manifest, the reading of block IDs | `DEGRADED`, with "None. It catches up by itself" and no cause | Reported until the replica is in sync |
-| Deliveries, pending archives, the review of held files, the removal of a seal or of a failed replacement | The age of the queue; a log line | Reported. A delivery is reported by its leader, once both followers have had their turn. |
+| Deliveries, pending archives, the review of held files, the removal of a seal or of a failed replacement | The age of the queue; a log line | Reported. A delivery is reported by its leader after 10 s without progress. At 4 s, the health fell before the status had the depth of the queue, which the test of the runbook caught. |
 | The scrub, the sweep of block IDs, the record of a forced restore | A log line | Reported. A failed scrub starts again after 30 s, not after up to an hour. |
 | Moves and deletions of files, the compaction of packs, the sync of new parts | A log line, and no retry | Reported and [repeated](file-ownership.md) |
 | The query log, states of projections and views, staging tables of a `RESTORE` | A log line | Reported for the node |

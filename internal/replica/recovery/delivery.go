@@ -29,6 +29,8 @@ const (
 	maxParallelLookups = 32
 	// deliveryTakeoverStep lets both followers try within the 10 s for which a query waits.
 	deliveryTakeoverStep = 2 * time.Second
+	// deliveryReportDelay keeps a failure out of the status while the followers try, and queries still wait.
+	deliveryReportDelay = 10 * time.Second
 	// standbyInterval separates the checks of a follower that does not deliver.
 	standbyInterval = 500 * time.Millisecond
 )
@@ -90,7 +92,7 @@ func (d *Deliverer) deliverBacklog(ctx context.Context, home int) {
 		}
 		if rank != 0 && !hasDelivered {
 			takeoverClock.Restart(time.Now())
-		} else if rank == 0 && stallTime > 2*deliveryTakeoverStep { // Both followers have had their turn.
+		} else if rank == 0 && stallTime > deliveryReportDelay {
 			d.ReportDelivery(home, err)
 		}
 		if !hasDelivered {
