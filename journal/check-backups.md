@@ -23,7 +23,6 @@ One matching row makes a restored table refuse its whole insert with code 36, wh
 
 ## Not tried
 
-- A `DELETE` between a `RESTORE ... AS` and the `EXCHANGE TABLES` that follows it. Nothing applies it to the copy, or warns.
 - A backup of a table with open deletes, restored in a cluster that lacks their destination. By the code, it takes no insert until `FORGET RESTORED DELETES`.
 - A `RESTORE` while another destination, which has no backup yet, is down. By the code, the table then needs `FORGET BACKUP DESTINATION`.
 - Kafka into a restored table, clones, and the disclosures.

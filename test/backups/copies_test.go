@@ -157,3 +157,77 @@ func testRestoredNullTableKnowsDroppedView(f *fixture) {
 	f.requireError(fmt.Sprintf(insert, "restored_siblings"), errcode.IncorrectData, "have changed since")
 	f.requireResult("SELECT count() FROM restored_siblings.events", "1")
 }
+
+// WRONG-820
+func testCopiesKeepColumns(f *fixture) {
+	const copyRows = "INSERT INTO positions.t SELECT * FROM positions.lost"
+	f.runStatements("CREATE TABLE positions.t (id UInt8, clicks UInt32, cost UInt32) ORDER BY id", "INSERT INTO positions.t VALUES (1, 7, 200)",
+		"BACKUP TABLE positions.t TO File('positions')", "RESTORE TABLE positions.t AS positions.lost FROM File('positions')",
+		"TRUNCATE TABLE positions.t", "ALTER TABLE positions.t RENAME COLUMN cost TO price", copyRows)
+	f.requireResult("SELECT id, clicks, price FROM positions.t", "1\t7\t200")
+
+	f.runStatements("TRUNCATE TABLE positions.t", "ALTER TABLE positions.t DROP COLUMN clicks", "ALTER TABLE positions.t ADD COLUMN refund UInt32")
+	for _, query := range []string{"SELECT * FROM positions.lost", "SELECT 2, 0, 0 UNION ALL SELECT * FROM positions.lost", "SELECT l.* FROM (SELECT * FROM positions.lost) AS l"} {
+		f.requireError("INSERT INTO positions.t "+query, errcode.BadArguments, `"clicks"`, `"price"`, "name the columns")
+	}
+	f.runStatements("INSERT INTO positions.t SELECT * EXCEPT (clicks), 1 FROM positions.lost", "INSERT INTO positions.t (id, refund) SELECT id + 1, cost FROM positions.lost")
+	f.requireResult("SELECT id, price, refund FROM positions.t ORDER BY id", "1\t200\t1\n2\t0\t200")
+}
+
+// WRONG-821
+func testReplacementDoesNotReturnDeletedRows(f *fixture) {
+	const restore, exchange = "RESTORE TABLE replaced.t AS replaced.copy FROM File('replaced')", "EXCHANGE TABLES replaced.t AND replaced.copy"
+	requireIDs := func(expected string) {
+		f.t.Helper()
+		f.requireResult("SELECT arraySort(groupArray(id)) FROM replaced.t", expected)
+	}
+	requireRefusals := func(statements ...string) {
+		f.t.Helper()
+		for _, statement := range statements {
+			f.requireError(statement, errcode.BadArguments, "restore it again")
+		}
+	}
+	f.createPeople("replaced.t")
+	f.runStatements("BACKUP TABLE replaced.t TO File('replaced')", restore, "DELETE FROM replaced.t WHERE id = 1")
+	requireRefusals(exchange, "EXCHANGE TABLES replaced.copy AND replaced.t", "RENAME TABLE replaced.t TO replaced.old, replaced.copy TO replaced.t")
+	f.runStatements("RENAME TABLE replaced.copy TO replaced.other", "DROP TABLE replaced.other", restore, exchange, exchange, exchange)
+	requireIDs("[2,3,4]")
+
+	// The replaced table is a restored one, and loses its name in an earlier statement.
+	f.runStatements("DROP TABLE replaced.copy", restore, "DELETE FROM replaced.t WHERE id = 2")
+	for _, statement := range []string{"RENAME TABLE replaced.t TO replaced.old", "DROP TABLE replaced.old"} {
+		f.runStatements(statement)
+		requireRefusals("RENAME TABLE replaced.copy TO replaced.t")
+	}
+	f.runStatements("RENAME TABLE replaced.copy TO replaced.t SETTINGS allow_deleted_rows = 1")
+	requireIDs("[2,3,4]")
+
+	// The table that leaves the name need not have the deletes of its replacement.
+	f.runStatements(restore, "DELETE FROM replaced.copy WHERE id = 3", exchange)
+	requireIDs("[4]")
+}
+
+// WRONG-822
+func testBackupKeepsSuspendedDeletes(f *fixture) {
+	const resend, copyRows = "INSERT INTO suspended.lost VALUES (5)", "INSERT INTO suspended.t SELECT * FROM suspended.%s WHERE id = 5"
+	f.createPeople("suspended.t")
+	f.runStatements("BACKUP TABLE suspended.t TO File('suspended-0')", "INSERT INTO suspended.t VALUES (5)", "DELETE FROM suspended.t WHERE id = 5",
+		"RESTORE TABLE suspended.t AS suspended.lost FROM File('suspended-0')", "ALTER TABLE suspended.lost SUSPEND RESTORED DELETES", resend,
+		"BACKUP TABLE suspended.lost TO File('suspended-1')", "RESTORE TABLE suspended.lost AS suspended.again FROM File('suspended-1')")
+	for _, name := range []string{"lost", "again"} {
+		f.requireError(fmt.Sprintf(copyRows, name), errcode.BadArguments, "deletes are suspended")
+		f.requireError("ALTER TABLE suspended.t REPLACE PARTITION tuple() FROM suspended."+name, errcode.BadArguments, "deletes are suspended")
+		f.runStatements("ALTER TABLE suspended."+name+" REPEAT RESTORED DELETES", fmt.Sprintf(copyRows, name))
+	}
+	f.requireResult("SELECT arraySort(groupArray(id)) FROM suspended.t", "[1,2,3,4]")
+}
+
+// WRONG-824: the restore repeats an archive, after which the copy has a version above that of the last DELETE.
+func testCopyOfDerivedTarget(f *fixture) {
+	f.runStatements("CREATE TABLE derived.t "+eventColumns, "CREATE TABLE derived.days (day UInt8, events UInt64) ENGINE = SummingMergeTree ORDER BY day",
+		"CREATE MATERIALIZED VIEW derived.v TO derived.days AS SELECT day, count() AS events FROM derived.t GROUP BY day")
+	path := f.backUpDuringInserts("derived")
+	f.runStatements("DROP VIEW derived.v", "DELETE FROM derived.t WHERE id = 1", "RESTORE DATABASE derived AS derived2 FROM File('"+path+"')",
+		"DELETE FROM derived.days WHERE day = 2")
+	f.requireError("INSERT INTO derived.days SELECT * FROM derived2.days", errcode.BadArguments, "restore it again")
+}

@@ -207,3 +207,22 @@ func TestDeleteIsRecordedWithoutFirstShard(t *testing.T) {
 	clustertest.StartNodes(t, f.ListReplicas(1)...)
 	f.requireRestoredIDs(table, location, "[2,3,4]")
 }
+
+// WRONG-823
+func TestReadOnlyDestinationDoesNotReturnDeletedRows(t *testing.T) {
+	t.Parallel()
+	const table, location = "default.people", "File('people')"
+	origin := startFixture(t, 1, "")
+	origin.createPeople(table)
+	origin.runStatements("BACKUP TABLE " + table + " TO " + location)
+	origin.Abort()
+
+	f := startFixtureWithOptions(t, localcluster.Options{Configure: func(c *config.Config) {
+		c.BackupDestinations = []config.BackupDestination{{Name: "local", Directory: origin.directory, ReadOnly: true}}
+	}})
+	f.runStatements("RESTORE TABLE "+table+" AS copy FROM "+location, "DELETE FROM copy WHERE id = 2", "RESTORE TABLE "+table+" FROM "+location, "DELETE FROM "+table+" WHERE id = 1")
+	f.requireRefusedRestore(table, location, "lacks the record of the DELETE", "read_only")
+	f.runStatements("DROP TABLE " + table)
+	f.requireRefusedRestore(table, location, "lacks the record of the DELETE", "read_only")
+	f.requireRestoredIDs(table, location+" SETTINGS allow_deleted_rows = 1", "[1,2,3,4]")
+}

@@ -10,10 +10,13 @@ import (
 type Restored struct {
 	// LineageUUID is the UUID of the first table from which this one descends through backups.
 	LineageUUID string `json:"lineage_uuid"`
-	// Version is that of the backup. The restored inserts keep their versions, and the table begins above it.
+	// Version is that of the backup, or of an archive that the restore has repeated. The restored inserts keep their versions, and the table
+	// begins above it.
 	Version uint64 `json:"version"`
-	// SourceUUID is that of the backed-up table. It and the following fields need cluster format version 5.
-	SourceUUID string `json:"source_uuid,omitempty"`
+	// SourceUUID, SourceName and SourceVersion are those of the backed-up table. They and the following fields need cluster format version 5.
+	SourceUUID    string `json:"source_uuid,omitempty"`
+	SourceName    string `json:"source_name,omitempty"` // With its database.
+	SourceVersion uint64 `json:"source_version,omitempty"`
 	// Deletes has the DELETE statements that have followed the backup.
 	Deletes     []RestoredDeletes   `json:"deletes,omitempty"`
 	DeleteState RestoredDeleteState `json:"delete_state,omitempty"`
@@ -65,6 +68,11 @@ func (t *Table) EnforcesRestoredDeletes() bool {
 	return t != nil && len(t.ListOpenDeletes()) > 0 && t.Restored.DeleteState == DeletesEnforced
 }
 
+// HasSuspendedDeletes reports whether t can store rows that its RestoredDeletes have yet to remove.
+func (t *Table) HasSuspendedDeletes() bool {
+	return len(t.ListOpenDeletes()) > 0 && t.Restored.DeleteState == DeletesSuspended
+}
+
 // Add returns the union of s, which it does not modify, and a range of the table with tableUUID.
 func (s DeleteSet) Add(tableUUID string, added DeleteRange) DeleteSet {
 	if added.Last <= added.After {
@@ -86,14 +94,17 @@ func (s DeleteSet) Add(tableUUID string, added DeleteRange) DeleteSet {
 	return union
 }
 
+// GetSourceVersion returns the version of the backed-up table. Before cluster format version 5, no restore has repeated an archive.
+func (r *Restored) GetSourceVersion() uint64 { return cmp.Or(r.SourceVersion, r.Version) }
+
 // FindUnappliedDelete returns the version of a statement in required, of the table with tableUUID, that neither the backup nor the restore
-// has applied, or 0. Version orders only the deletes of the backed-up table, because each restored table counts on from its own backup.
+// has applied, or 0. SourceVersion orders only the deletes of the backed-up table, because each restored table counts on from its own backup.
 func (r *Restored) FindUnappliedDelete(tableUUID string, required DeleteRange) uint64 {
 	applied := r.AppliedDeletes
 	if r.SourceUUID == tableUUID || r.SourceUUID == "" {
-		applied = applied.Add(tableUUID, DeleteRange{Last: r.Version})
+		applied = applied.Add(tableUUID, DeleteRange{Last: r.GetSourceVersion()})
 		// A clone has another history of that table, whose versions can lie within a range.
-		if required.Last > r.Version && !slices.ContainsFunc(r.Deletes, func(d RestoredDeletes) bool {
+		if required.Last > r.GetSourceVersion() && !slices.ContainsFunc(r.Deletes, func(d RestoredDeletes) bool {
 			return d.TableUUID == tableUUID && slices.Contains(d.Versions, required.Last)
 		}) {
 			return required.Last

@@ -28,6 +28,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/backup"
 	"lodestone.example/lodestone.git/internal/statements/catalog"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
 	"lodestone.example/lodestone.git/internal/statements/kafka"
 	"lodestone.example/lodestone.git/internal/statements/query"
@@ -213,6 +214,10 @@ func (x *execution) execute(ctx context.Context, statement sql.Statement) error 
 	case *sql.CreateTable:
 		if node.Select != nil {
 			return x.createTableAsSelect(ctx, *node)
+		}
+	case *sql.Rename:
+		if x.settings.AllowDeletedRows {
+			return x.changeCatalog(ctx, &ddl.RenameWithDeletedRows{Rename: node})
 		}
 	case *sql.Optimize:
 		return x.optimize(ctx, node)

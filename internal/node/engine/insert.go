@@ -126,9 +126,11 @@ func (x *execution) insertSelect(ctx context.Context, statement *sql.Insert) err
 	source.Settings = append(slices.Clip(source.Settings),
 		sql.Setting{Name: "select_sequential_consistency", Value: "1"}, sql.Setting{Name: "skip_unavailable_shards", Value: "0"})
 	var copies []*schema.Table
-	writer := &insertWriter{insert: insert, checkSources: func() (err error) {
-		copies, err = x.checkCopy(statement)
-		return err
+	writer := &insertWriter{insert: insert, checkSources: func(fields []column.Field) (err error) {
+		if copies, err = x.checkCopy(statement); err != nil {
+			return err
+		}
+		return x.checkCopiedPositions(ctx, &source, fields, insert, copies)
 	}}
 	if err := x.runQuery(ctx, &source, writer); err != nil {
 		insert.ReportSourceFailure(ctx, err)
@@ -147,13 +149,13 @@ func (x *execution) insertSelect(ctx context.Context, statement *sql.Insert) err
 type insertWriter struct {
 	insert *ingest.Insert
 	fields []column.Field // The names of the insert with the types of the query.
-	// checkSources, if not nil, is called once the query is planned.
-	checkSources func() error
+	// checkSources, if not nil, is called with the fields of the query once that is planned.
+	checkSources func([]column.Field) error
 }
 
 func (w *insertWriter) WriteHeader(fields []column.Field) error {
 	if w.checkSources != nil {
-		if err := w.checkSources(); err != nil {
+		if err := w.checkSources(fields); err != nil {
 			return err
 		}
 	}

@@ -3,10 +3,9 @@ package engine
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 
-	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
@@ -36,7 +35,7 @@ func (x *execution) checkCopy(statement *sql.Insert) (copies []*schema.Table, _ 
 			continue
 		case source.UUID == target.UUID && readSettings.ReadRejectedInserts:
 			err = cmp.Or(x.checkCopiedColumns(source, target), x.checkCopiedViewRows(source, target))
-		case isRestoredCopy(source, target):
+		case ddl.IsRestoredCopy(source, target):
 			copies = append(copies, source)
 			err = cmp.Or(x.checkCopiedColumns(source, target), x.checkCopiedViewRows(source, target), x.checkCopiedDeletes(source, state.FindTableByUUID(target.UUID)))
 		}
@@ -47,8 +46,44 @@ func (x *execution) checkCopy(statement *sql.Insert) (copies []*schema.Table, _ 
 	return copies, nil
 }
 
-func isRestoredCopy(source, target *schema.Table) bool {
-	return source.UUID != target.UUID && source.Restored != nil && source.GetLineageUUID() == target.GetLineageUUID()
+// checkCopiedPositions fails if an asterisk can move a column of one of copies into another column of the table of insert, which matches
+// the fields of query by position. selected has those fields.
+func (x *execution) checkCopiedPositions(ctx context.Context, query *sql.Select, selected []column.Field, insert *ingest.Insert, copies []*schema.Table) (err error) {
+	for index, branch := range slices.Concat([]*sql.Select{query}, query.UnionAll) {
+		if copies == nil || !hasAsterisk(branch) {
+			continue
+		}
+		if index > 0 { // The fields of a union have the names of its first branch.
+			alone := *branch
+			alone.With, alone.Settings = slices.Concat(query.With, branch.With), query.Settings
+			if selected, err = x.executor.Describe(ctx, x.newRequest(&alone)); err != nil {
+				return err
+			}
+		}
+		for _, source := range copies {
+			if err := compareCopiedFields(source, insert.Table(), selected, insert.Fields()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func compareCopiedFields(source, target *schema.Table, selected, inserted []column.Field) error {
+	// Two tables of a lineage can give one ID to different columns, so only the backed-up table is known to have renamed one.
+	isBackedUp := cmp.Or(source.Restored.SourceUUID, source.Restored.LineageUUID) == target.UUID
+	for index := 0; index < len(selected) && len(selected) == len(inserted); index++ {
+		read, written := source.FindColumn(selected[index].Name), target.FindColumn(inserted[index].Name)
+		if read != nil && written != nil && (read.ID != written.ID || read.Name != written.Name && !isBackedUp) {
+			return errcode.New(errcode.BadArguments, "the asterisk would store the column %q of the restored table %s in the column %q of %s, which can be another one, "+
+				"because columns have changed since the backup; name the columns in the INSERT and in the SELECT", read.Name, ddl.GetName(source), written.Name, ddl.GetName(target))
+		}
+	}
+	return nil
+}
+
+func hasAsterisk(query *sql.Select) bool {
+	return slices.ContainsFunc(query.Columns, func(e sql.Expression) bool { _, isAsterisk := e.(*sql.Asterisk); return isAsterisk })
 }
 
 // checkLaterDeletes precedes the commit of an insert that has read copies. A DELETE spares an insert that its shard has not admitted yet,
@@ -98,42 +133,12 @@ func (x *execution) checkCopiedViewRows(source, target *schema.Table) error {
 }
 
 func (x *execution) checkCopiedDeletes(source *schema.Table, target *ddl.Table) error {
-	// Before version 5, a table does not record which deletes its restore has applied.
-	if !isRestoredCopy(source, target.Definition) || x.settings.AllowDeletedRows || x.config.Host.GetFormatVersion() < clusterformat.Version5 {
+	if !ddl.IsRestoredCopy(source, target.Definition) || x.settings.AllowDeletedRows {
 		return nil
 	}
-	for tableUUID, ranges := range x.collectAppliedDeletes(source, target) {
-		for _, required := range ranges {
-			if version := source.Restored.FindUnappliedDelete(tableUUID, required); version != 0 && tableUUID != source.UUID {
-				return errcode.New(errcode.BadArguments, "the restored table %s can have rows that the DELETE with mutation_id %010d has removed from %s; "+
-					"restore it again, or set allow_deleted_rows = 1 to return such rows", ddl.GetName(source), version, ddl.GetName(target.Definition))
-			}
-		}
+	if source.HasSuspendedDeletes() {
+		return errcode.New(errcode.BadArguments, "the restored table %s can have deleted rows, because its restored deletes are suspended; "+
+			"run ALTER TABLE %[1]s REPEAT RESTORED DELETES, or FORGET RESTORED DELETES if such rows should stay", ddl.GetName(source))
 	}
-	return nil
-}
-
-// collectAppliedDeletes returns the DELETE statements whose rows target lacks. Those of a restored target include the ones before its
-// restore, unless source is from a backup of target itself. A backup before cluster format version 5 names none of those that precede it,
-// but the catalog has them if the backed-up table was in this cluster.
-func (x *execution) collectAppliedDeletes(source *schema.Table, target *ddl.Table) (applied schema.DeleteSet) {
-	addDeletes := func(table *ddl.Table, lastVersion uint64) {
-		var added schema.DeleteRange
-		for _, d := range table.Deletes {
-			if d.Expiry == nil && d.Version <= lastVersion {
-				added.Last = d.Version
-			}
-		}
-		applied = applied.Add(table.Definition.UUID, added)
-	}
-	if restored := target.Definition.Restored; restored != nil && source.Restored.SourceUUID != target.Definition.UUID {
-		applied = restored.AppliedDeletes
-		for _, member := range slices.Concat(x.config.Catalog.GetState().ListLineage(restored.LineageUUID)) {
-			if member.Definition.UUID == restored.SourceUUID {
-				addDeletes(member, restored.Version)
-			}
-		}
-	}
-	addDeletes(target, math.MaxUint64)
-	return applied
+	return x.config.Catalog.GetState().CheckAppliedDeletes(source, target, x.config.Host.GetFormatVersion())
 }

@@ -65,6 +65,9 @@ func (r *statementRun) listAppliedDeletes(ctx context.Context, stored *root, tab
 	}
 	indexes, err := s.SelectDeletes()
 	if err != nil {
+		if store := s.location.store; store.IsReadOnly && len(s.OwnDeletes) > 0 {
+			err = fmt.Errorf("%w; this cluster records no DELETE in backup destination %s, which is read_only", err, store.Name)
+		}
 		return nil, s.refuse(err)
 	}
 	for _, index := range indexes {
@@ -99,12 +102,9 @@ func (s *deleteSearch) measureAge(record *deleteRecord) time.Duration {
 }
 
 // isExpected takes a delete that the catalog or another destination has. The horizon can omit an earlier one that was never recorded in
-// its destination, unless it has all deletes of that history. A cluster that only reads a destination has no part in its history.
+// its destination, unless it has all deletes of that history. A delete that a read-only destination cannot have counts too.
 func (s *deleteSearch) isExpected(d rules.Delete, unixTime int64) bool {
 	isOwn := s.OwnDeletes[d.DeleteID]
-	if isOwn && s.location.store.IsReadOnly && d.TableUUID != s.Horizon.TableUUID {
-		return false
-	}
 	return isOwn && s.IsOrigin && (s.Horizon.ClusterID != "" || d.TableUUID == s.Horizon.TableUUID) || unixTime >= s.root.Time.Unix()
 }
 

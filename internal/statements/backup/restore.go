@@ -137,6 +137,9 @@ func (r *statementRun) planRestore(ctx context.Context, stored *root) (publicati
 			}
 			object.StagingName, object.Deletes, tables = restored.stagingName, restored.deletes, append(tables, restored)
 			object.AppliedDeletes = restored.appliedDeletes
+			if table.record.Definition.HasSuspendedDeletes() && restored.deletes != nil { // The backup can have rows that match them.
+				object.DeleteState = schema.DeletesSuspended
+			}
 			statements = append(statements, &ddl.StageRestore{Name: restored.stagingName, Source: table.record})
 		}
 		publication.Objects = append(publication.Objects, object)

@@ -132,7 +132,7 @@ func (s *State) Apply(changes ...*Change) *State {
 	next := &State{
 		Version: s.Version + uint64(len(changes)), databases: maps.Clone(s.databases), tables: maps.Clone(s.tables),
 		tablesByUUID: maps.Clone(s.tablesByUUID), tombstones: s.tombstones, lastDrop: s.lastDrop, FormatVersion: s.FormatVersion, DigestKey: s.DigestKey,
-		Nodes: s.Nodes, UsedShardCount: s.UsedShardCount, lastDroppedTable: s.lastDroppedTable,
+		Nodes: s.Nodes, UsedShardCount: s.UsedShardCount, lastDroppedTable: s.lastDroppedTable, lastFormerName: s.lastFormerName,
 	}
 	for _, change := range changes {
 		next.applyChange(change)
@@ -165,6 +165,7 @@ func (s *State) applyChange(change *Change) {
 			}
 			if name := GetName(previous.Definition); name != GetName(updated.Definition) {
 				s.releaseName(previous)
+				s.rememberFormerName(previous)
 			}
 		}
 		if other := s.tables[GetName(updated.Definition)]; other != nil && other.Definition.UUID != updated.Definition.UUID {
@@ -175,6 +176,7 @@ func (s *State) applyChange(change *Change) {
 	for _, uuid := range change.DroppedTables {
 		if table := s.tablesByUUID[uuid]; table != nil {
 			s.releaseName(table)
+			s.rememberFormerName(table)
 			s.rememberDroppedTable(table)
 			delete(s.tablesByUUID, uuid)
 		}

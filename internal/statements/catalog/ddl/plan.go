@@ -114,7 +114,10 @@ func Plan(state *State, request Request) (Entry, error) {
 	case *sql.CreateNamedQuery:
 		err = p.createOrReplace(statement.Name, statement.OrReplace, func() error { return p.createNamedQuery(statement) })
 	case *sql.Rename:
-		err = p.renameTables(statement)
+		err = p.renameTables(statement, false)
+	case *RenameWithDeletedRows:
+		p.Statement = statement.Rename
+		err = p.renameTables(statement.Rename, true)
 	case *sql.CreateView:
 		err = p.createView(statement)
 	case *sql.DropTable:

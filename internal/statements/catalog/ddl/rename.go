@@ -55,7 +55,7 @@ func (p *planner) publishTable(statement *PublishTable) error {
 	return p.bindDistributedTables(definition)
 }
 
-func (p *planner) renameTables(statement *sql.Rename) error {
+func (p *planner) renameTables(statement *sql.Rename, allowsDeletedRows bool) error {
 	if err := p.FormatVersion.Get().Require(clusterformat.Version4, "RENAME or EXCHANGE"); err != nil {
 		return err
 	}
@@ -88,6 +88,9 @@ func (p *planner) renameTables(statement *sql.Rename) error {
 	for _, name := range names {
 		if table := renamed.tables[name]; table != nil && GetName(table.Definition) != name {
 			if err := p.renameTable(table, name); err != nil {
+				return err
+			}
+			if err := p.checkReplacedTable(table.Definition, name); err != nil && !allowsDeletedRows {
 				return err
 			}
 		}

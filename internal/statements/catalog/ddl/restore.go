@@ -50,8 +50,9 @@ type RestoredObject struct {
 	ViewName sql.TableName
 	// IsArchived says that the target has the rows of this view for all inserts of the backup.
 	IsArchived bool
-	// Deletes and AppliedDeletes become the fields of schema.Restored.
+	// Deletes, DeleteState and AppliedDeletes become the fields of schema.Restored.
 	Deletes        []schema.RestoredDeletes
+	DeleteState    schema.RestoredDeleteState
 	AppliedDeletes schema.DeleteSet
 }
 
@@ -172,7 +173,7 @@ func (p *planner) putRestoredObject(object RestoredObject) (table *Table, _ erro
 		if p.FormatVersion.Get() >= clusterformat.Version5 {
 			table.Definition.Restored = &schema.Restored{
 				LineageUUID: staged.Restored.LineageUUID, Version: staged.Restored.Version, SourceUUID: source.Definition.UUID, Deletes: object.Deletes,
-				AppliedDeletes: object.AppliedDeletes,
+				DeleteState: object.DeleteState, AppliedDeletes: object.AppliedDeletes, SourceName: GetName(source.Definition).String(), SourceVersion: source.Definition.Version,
 			}
 		}
 		table.IsTTLSuspended, table.KafkaTopics = source.IsTTLSuspended, source.KafkaTopics

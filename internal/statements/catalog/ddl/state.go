@@ -128,6 +128,7 @@ type State struct {
 	lastDrop     *tableDrop
 
 	lastDroppedTable *droppedTable
+	lastFormerName   *formerName
 }
 
 // tableDrop is an element of the immutable list of dropped tables, which starts with the latest.

@@ -1,0 +1,119 @@
+package ddl
+
+import (
+	"math"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql"
+)
+
+// A restored copy must not return rows that its table has deleted. Each statement that moves the rows of such a copy into the table, or
+// gives it the name of the table, calls CheckAppliedDeletes.
+
+// RenameWithDeletedRows is a RENAME or an EXCHANGE with allow_deleted_rows = 1.
+type RenameWithDeletedRows struct{ *sql.Rename }
+
+// IsRestoredCopy reports whether source was restored, and is another table of the lineage of target.
+func IsRestoredCopy(source, target *schema.Table) bool {
+	return source.UUID != target.UUID && source.Restored != nil && source.GetLineageUUID() == target.GetLineageUUID()
+}
+
+// CheckAppliedDeletes fails if source is a restored copy of target, and its restore has not applied a DELETE whose rows target lacks.
+func (s *State) CheckAppliedDeletes(source *schema.Table, target *Table, formatVersion clusterformat.Version) error {
+	// Before version 5, a table does not record which deletes its restore has applied.
+	if !IsRestoredCopy(source, target.Definition) || formatVersion < clusterformat.Version5 {
+		return nil
+	}
+	for tableUUID, ranges := range s.collectAppliedDeletes(source, target) {
+		for _, required := range ranges {
+			if version := source.Restored.FindUnappliedDelete(tableUUID, required); version != 0 && tableUUID != source.UUID {
+				return errcode.New(errcode.BadArguments, "the restored table %s can have rows that the DELETE with mutation_id %010d has removed from %s; "+
+					"restore it again, or set allow_deleted_rows = 1, which returns such rows unless you have deleted them from the restored table too",
+					GetName(source), version, GetName(target.Definition))
+			}
+		}
+	}
+	return nil
+}
+
+// collectAppliedDeletes returns the DELETE statements whose rows target lacks. Those of a restored target include the ones before its
+// restore, unless source is from a backup of target itself. A backup before cluster format version 5 names none of those that precede it,
+// but the catalog has them if the backed-up table was in this cluster.
+func (s *State) collectAppliedDeletes(source *schema.Table, target *Table) (applied schema.DeleteSet) {
+	addDeletes := func(table *Table, lastVersion uint64) {
+		var added schema.DeleteRange
+		for _, d := range table.Deletes {
+			if d.Expiry == nil && d.Version <= lastVersion {
+				added.Last = d.Version
+			}
+		}
+		applied = applied.Add(table.Definition.UUID, added)
+	}
+	if restored := target.Definition.Restored; restored != nil && source.Restored.SourceUUID != target.Definition.UUID {
+		applied = restored.AppliedDeletes
+		if backedUp := s.findLineageMember(restored.LineageUUID, restored.SourceUUID); backedUp != nil {
+			addDeletes(backedUp, restored.GetSourceVersion())
+		}
+	}
+	addDeletes(target, math.MaxUint64)
+	return applied
+}
+
+// findLineageMember returns the element of ListLineage with tableUUID, or nil.
+func (s *State) findLineageMember(lineageUUID, tableUUID string) *Table {
+	for _, member := range slices.Concat(s.ListLineage(lineageUUID)) {
+		if member.Definition.UUID == tableUUID {
+			return member
+		}
+	}
+	return nil
+}
+
+// formerName is an element of the immutable list of the names that tables with backups have lost by a drop or a rename, which starts
+// with the latest.
+type formerName struct {
+	name                   sql.TableName
+	lineageUUID, tableUUID string
+	previous               *formerName
+}
+
+func (s *State) rememberFormerName(table *Table) {
+	if d := table.Definition; d.Restored != nil || len(table.Deletes)+len(table.BackupDestinations) > 0 {
+		s.lastFormerName = &formerName{GetName(d), d.GetLineageUUID(), d.UUID, s.lastFormerName}
+	}
+}
+
+// findLastTableWithName returns the element of ListLineage that has name or was the last to have it, or nil.
+func (s *State) findLastTableWithName(lineageUUID string, name sql.TableName) *Table {
+	if table := s.FindTable(name); table != nil && table.Definition.GetLineageUUID() == lineageUUID {
+		return table
+	}
+	for element := s.lastFormerName; element != nil; element = element.previous {
+		if element.name == name && element.lineageUUID == lineageUUID {
+			return s.findLineageMember(lineageUUID, element.tableUUID)
+		}
+	}
+	return nil
+}
+
+// checkReplacedTable precedes the rename of table to name. It fails if table was restored, replaces the table of its backup or a successor
+// under the name in that backup, and can have rows which that has deleted. Those are the deletes that a new restore would apply.
+func (p *planner) checkReplacedTable(table *schema.Table, name sql.TableName) error {
+	restored := table.Restored
+	if restored == nil || restored.SourceName == GetName(table).String() { // The table that it had replaced can return.
+		return nil
+	}
+	replaced := p.state.findLastTableWithName(restored.LineageUUID, name)
+	if replaced == nil {
+		return nil
+	}
+	// A table that was restored before cluster format version 5 knows only the first table of its lineage.
+	isBackedUp := replaced.Definition.UUID == restored.SourceUUID || restored.SourceUUID == "" && replaced.Definition.Restored == nil
+	if !isBackedUp && name.String() != restored.SourceName {
+		return nil
+	}
+	return p.state.CheckAppliedDeletes(table, replaced, p.FormatVersion.Get())
+}
