@@ -20,4 +20,8 @@
 
 **Wrong guess.** The first version gave up a pack at its first read error. `TestLivePartsSurviveFailedChanges` showed that one transient error in a compaction then costs a fetch of every part, so it takes two in a row.
 
+**On real processes.** One replica got windows of 2 to 3 s with failed opens, reads, stats, listings, links or unlinks, beside 20 inserts a second and a delete before each window. In six runs of 45 to 70 s, two of them
+only without descriptors, every delete finished, the rows were exact, no stray file stayed, and the health returned. One run found [CRASH-730](bugs/CRASH-730.md). Two more had failed renames too, at which an activation stops the node.
+Failed reads left up to 2,800 `broken` files in `detached/`, which only an operator removes.
+
 **Cost.** While the sync of a directory fails, it occupies the merge workers of that table's merges.

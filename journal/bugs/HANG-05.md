@@ -8,7 +8,8 @@
 Beside two merges of 150 million rows, the partition now peaks at 288 parts.
 
 **Cost.** The sources of failing merges still count toward the part limit. Merges of very long keys or wide rows share one memory budget, so a small one of those can
-still wait for a large one; separate budgets would double their peak memory.
+still wait for a large one; separate budgets would double their peak memory. A large merge could lend its share between two segments, but it would keep the keys of its sources and the buffers
+of its writer, which are much of that share. That was judged by reading, and not built.
 
 **Tests.** The scenarios `two-merges-fail` and `two-large-merges-run` with their mutations, and `TestFailedMergesRunAfterTheOthers`.
 `TestExpectedFailureSmallMergeOfWideRowWaitsForOtherMerge` shows the wait for the budget.
