@@ -569,10 +569,23 @@ func (s script) writeLegacyCatalogs(versions ...int) {
 }
 
 // Every node crashes at some file operation of the migration. Version 7 is on one node only, so format 1 had not committed it.
-// The others may therefore migrate version 6, but only if that node is down after migrationTimeout.
+// The others may therefore migrate version 6, but only if that node has failed a request for its report after migrationTimeout.
 func runMigration(s script) {
 	s.writeLegacyCatalogs(5, 6, 6, 6, 7, 5)
-	holder, startTime := s.nodes[4], time.Now()
+	holder := s.nodes[4]
+	// lacksHolder has the processes whose last request for the report of holder was sent while that was down.
+	lacksHolder, isHolderOmitted := map[*simulatedProcess]bool{}, false
+	s.delayRequest = func(source, target *simulatedNode, request any) time.Duration {
+		if _, isReport := request.(*reportRequest); isReport && target == holder {
+			lacksHolder[source.process] = holder.process == nil
+		}
+		if accept, isAccept := request.(*consensus.AcceptRequest); isAccept && source.process != nil && accept.Vote.Base.Index == 0 {
+			if entry, err := consensus.DecodeEntry(accept.Vote.Entry); err == nil && entry.LegacyVersion == 6 && lacksHolder[source.process] {
+				isHolderOmitted = isHolderOmitted || time.Since(source.process.startTime) >= migrationTimeout
+			}
+		}
+		return 0
+	}
 	s.runUnlocked(s.startNodes)
 	for _, n := range s.nodes {
 		n.process.crashCountdown = 1 + s.createRandom(n.Name).IntN(24)
@@ -581,7 +594,6 @@ func runMigration(s script) {
 	hasDatabase := func(n *simulatedNode, name string) bool {
 		return n.process != nil && n.process.catalog.GetState().FindDatabase(name) != nil
 	}
-	isHolderOmitted := holder.process != nil && holder.process.startTime.Sub(startTime) >= migrationTimeout && hasDatabase(s.nodes[0], "d6")
 	for _, n := range s.nodes {
 		expectedDatabase, expectsFile := "d7", isHolderOmitted && n == holder
 		if isHolderOmitted && n != holder {

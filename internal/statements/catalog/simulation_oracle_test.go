@@ -35,22 +35,23 @@ type oracle struct {
 	successors map[consensus.Head]consensus.Head
 	// lastIndexes holds the highest installed index of each branch.
 	lastIndexes   map[consensus.Head]uint64
-	startTimes    map[manifest.GroupID]time.Time // When a node first installed the record that the group has started.
+	startRecords  map[manifest.GroupID][]*installedEntry // The entries that record that the group has started, at most one in each history.
 	removedTables map[string]bool
 	statements    []*statement
 }
 
 type installedEntry struct {
 	*consensus.Entry
-	change *ddl.Change
-	branch consensus.Head
+	change      *ddl.Change
+	branch      consensus.Head
+	installTime time.Time // On the first node.
 }
 
 func newOracle(faults profile) oracle {
 	return oracle{
 		profile: faults, coverage: map[string]int{}, entries: map[consensus.Head]*installedEntry{},
 		successors: map[consensus.Head]consensus.Head{}, lastIndexes: map[consensus.Head]uint64{},
-		startTimes: map[manifest.GroupID]time.Time{}, removedTables: map[string]bool{},
+		startRecords: map[manifest.GroupID][]*installedEntry{}, removedTables: map[string]bool{},
 	}
 }
 
@@ -106,7 +107,7 @@ func (p *simulatedProcess) recordEntry(entry *consensus.Entry) {
 		panic(err)
 	}
 	p.log("%s has installed entry %s: %s", p.node.Name, entry.Head, change.Summary)
-	installed, parent := &installedEntry{Entry: entry, change: change, branch: entry.Head}, p.entries[entry.Parent]
+	installed, parent := &installedEntry{Entry: entry, change: change, branch: entry.Head, installTime: time.Now()}, p.entries[entry.Parent]
 	if entry.Generation > entry.Parent.Generation {
 		p.recordCoverage("forced generation")
 		if !p.mayForce {
@@ -127,15 +128,17 @@ func (p *simulatedProcess) recordEntry(entry *consensus.Entry) {
 	p.entries[entry.Head], p.lastIndexes[installed.branch] = installed, entry.Head.Index
 	for uuid, shards := range change.StartedShards {
 		for _, shardNumber := range shards {
-			p.startTimes[manifest.GroupID{Table: uuid, Shard: shardNumber}] = time.Now()
+			group := manifest.GroupID{Table: uuid, Shard: shardNumber}
+			p.startRecords[group] = append(p.startRecords[group], installed)
 		}
 	}
 }
 
 func (p *simulatedProcess) checkStartOptions(tableUUID string, options replica.StartOptions) {
-	startTime, isStarted := p.startTimes[manifest.GroupID{Table: tableUUID, Shard: p.node.Shard}]
-	if options.IsNew && isStarted && startTime.Before(p.startTime) && len(p.lastIndexes) == 1 {
-		p.fail("%s starts the group of %s as new, although it took inserts before the process started", p.node.Name, tableUUID)
+	for _, record := range p.startRecords[manifest.GroupID{Table: tableUUID, Shard: p.node.Shard}] {
+		if options.IsNew && record.installTime.Before(p.startTime) {
+			p.fail("%s starts the group of %s as new, although it took inserts before the process started", p.node.Name, tableUUID)
+		}
 	}
 }
 
@@ -261,7 +264,7 @@ func (p *simulatedProcess) hasTakenEffect(entry *installedEntry) bool {
 		versions[uuid] = operations[0].Version
 	}
 	for _, group := range listGroups(state, slices.Collect(maps.Keys(versions))) {
-		if p.groupVersions[group] < versions[group.Table] || p.startTimes[group].IsZero() && entry.Parent.Origin == p.getFreshOrigin() {
+		if p.groupVersions[group] < versions[group.Table] || p.startRecords[group] == nil && entry.Parent.Origin == p.getFreshOrigin() {
 			return false
 		}
 	}
@@ -343,9 +346,16 @@ func (c *simulatedCluster) checkEndState() {
 		}
 	}
 	final := c.nodes[0].process.observedCopy
+	// A drop that the final history lacks is the exception of invariant 2. checkAbandonedEntry requires a forced generation for it.
+	isDropped := map[string]bool{}
+	for _, entry := range c.entries {
+		for _, uuid := range entry.change.DroppedTables {
+			isDropped[uuid] = true
+		}
+	}
 	for uuid := range c.removedTables {
-		if !final.state.IsDropped(uuid) && len(c.lastIndexes) == 1 {
-			c.fail("table %s was removed, but is not dropped", uuid)
+		if !isDropped[uuid] {
+			c.fail("table %s was removed, but no entry has dropped it", uuid)
 		}
 	}
 	columnNames := map[string]string{} // By table UUID and column ID.
