@@ -47,7 +47,7 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [WRONG-20](bugs/WRONG-20.md), WRONG-214 | `--from-parts` returns rows that expired under v0.1. Before finalization, a leader of v0.3 keeps unproven rows without asking. | **Not yet attempted** | None |
 | [WRONG-105](bugs/WRONG-105.md) | An omitted `Date32` is 1970-01-01, where ClickHouse often has 1900-01-01. | **Not yet attempted.** It needs a version for each column. | None |
 | [WRONG-215](bugs/WRONG-215.md) | A `SummingMergeTree` shows a key with zero sums depending on the plan. `ReplacingMergeTree` breaks ties by value. Date functions wrap out of range. | **Fixed** for the zero sums. The ties stay, because inserts into different shards have no order. Dates wrap in ClickHouse too, and 3 of 112 such calls differ. | `TestZeroSumsDoNotDependOnPlan` |
-| WRONG-216 | `SELECT *` on a node that was briefly unreachable lacks a column that was just added. | **Not yet attempted** since [the catalog's design](catalog.md) named it. A shard [refuses a plan](history-check.md) whose asterisk predates a column that it has. | None |
+| [WRONG-216](bugs/WRONG-216.md) | `SELECT *` on a node that was briefly unreachable lacks a column that was just added. | **Fixed**, apart from the header of the empty result of a `Null` table. | `TestAsteriskOnLaggingNodeHasAddedColumn` |
 | CRASH-200 | A clone with the original's host names, or of a directory of v0.3, ends the original's nodes on the same etcd. | **Not yet attempted.** [The limit](copies.md) | None |
 | [CRASH-14](bugs/CRASH-14.md) | A frozen, replaced process resumes after a wipe and restarts, and its replacement exits. | **Fixed** with [LOSS-202](bugs/LOSS-202.md), apart from what remains of that | `TestFrozenProcessExitsAfterRestartOfPeers` |
 | [LOSS-25](bugs/LOSS-25.md) | Before the upgrade from v0.3 is finalized, a crafted `INSERT ... SELECT` can make another insert count as a duplicate. | **Not yet attempted** | None |

@@ -38,6 +38,28 @@ func (x *execution) resolveCurrentTable(ctx context.Context, name sql.TableName)
 	return x.resolve(ctx, name)
 }
 
+// describeCurrentQuery returns the result columns of statement, under definitions as recent as those of resolveCurrentColumns.
+func (x *execution) describeCurrentQuery(ctx context.Context, statement *sql.Select) (fields []column.Field, err error) {
+	request, earlier := x.newRequest(statement), x.config.Catalog.GetState()
+	request.Progress = &x.progress
+	describe := func() (isRepeatable bool, err error) {
+		fields, err = x.executor.Describe(ctx, request)
+		return true, err
+	}
+	if err := x.retryWithNewerCatalog(ctx, describe); err != nil {
+		return nil, err
+	}
+	for _, name := range x.progress.GetStatistics().TableNames {
+		if _, err := x.resolveCurrentColumns(ctx, name); err != nil {
+			return nil, err
+		}
+	}
+	if x.config.Catalog.GetState() != earlier {
+		err = x.retryWithNewerCatalog(ctx, describe)
+	}
+	return fields, err
+}
+
 // checkTableIsReadable returns an error unless some shard accepts a query under this node's definition of the table, and none has a newer one.
 func (x *execution) checkTableIsReadable(ctx context.Context, name sql.TableName) error {
 	request := x.newRequest(&sql.Select{Columns: []sql.Expression{&sql.Function{Name: "count"}}, From: &sql.TableSource{Table: name}})

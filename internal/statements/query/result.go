@@ -106,6 +106,11 @@ func (w *resultWriter) writeStream(ctx context.Context, stream operator.Stream) 
 	if err != nil {
 		return err
 	}
+	if !w.isHeaderSent {
+		if err := w.execution.checkUnreadTables(ctx); err != nil {
+			return err
+		}
+	}
 	if err := w.flush(ctx); err != nil || totals == nil {
 		return err
 	}
