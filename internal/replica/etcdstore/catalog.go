@@ -3,6 +3,7 @@ package etcdstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -68,19 +69,44 @@ func (s *Store) ReplaceWitness(ctx context.Context, clusterID string, previous r
 	return err == nil, err
 }
 
-// ListTables returns the UUIDs of the tables that have keys. It reads one key of each.
+const (
+	// listPageKeyCount bounds a response of ListTables.
+	listPageKeyCount = 1000
+	// maximumUndividedKeyCount bounds the keys that ListTables reads as one range.
+	maximumUndividedKeyCount = 32 * listPageKeyCount
+)
+
+// ListTables returns the UUIDs of the tables that have keys.
+//
+// etcd visits every key of a range, whatever the limit of the request. Each request therefore returns many tables, and
+// among many keys it covers only the UUIDs with the same first two digits.
 func (s *Store) ListTables(ctx context.Context) (tableUUIDs []string, err error) {
 	prefix := GetClusterPrefix(s.cluster) + "tables/"
-	for start := prefix; ; {
+	prefixEnd, isDivided := clientv3.GetPrefixRangeEnd(prefix), false
+	for start := prefix; start != prefixEnd; {
+		end := prefixEnd
+		for boundary := 0xff; isDivided && boundary > 0 && fmt.Sprintf("%s%02x", prefix, boundary) > start; boundary-- {
+			end = fmt.Sprintf("%s%02x", prefix, boundary)
+		}
+		s.reads.Inc()
 		response, err := callMember(ctx, s, s.getReadDelay(), 0, func(ctx context.Context, member int) (*clientv3.GetResponse, error) {
-			return s.members[member].Get(ctx, start, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(1), clientv3.WithKeysOnly())
+			return s.members[member].Get(ctx, start, clientv3.WithRange(end), clientv3.WithLimit(listPageKeyCount), clientv3.WithKeysOnly())
 		})
-		if err != nil || len(response.Kvs) == 0 {
+		if err != nil {
 			return tableUUIDs, err
 		}
-		tableUUID, _, _ := strings.Cut(string(response.Kvs[0].Key[len(prefix):]), "/")
-		tableUUIDs, start = append(tableUUIDs, tableUUID), clientv3.GetPrefixRangeEnd(GetTablePrefix(s.cluster, tableUUID))
+		for _, stored := range response.Kvs {
+			tableUUID, _, _ := strings.Cut(string(stored.Key[len(prefix):]), "/")
+			if len(tableUUIDs) == 0 || tableUUIDs[len(tableUUIDs)-1] != tableUUID {
+				tableUUIDs = append(tableUUIDs, tableUUID)
+			}
+		}
+		start, isDivided = end, isDivided || response.Count > maximumUndividedKeyCount
+		if response.More {
+			start = clientv3.GetPrefixRangeEnd(GetTablePrefix(s.cluster, tableUUIDs[len(tableUUIDs)-1]))
+		}
 	}
+	return tableUUIDs, nil
 }
 
 // DeleteTable removes the keys of all groups of a table that has been dropped.
