@@ -79,6 +79,9 @@ func (m *Manifest) PlanChange(table *Table, isConfirmed bool) *Change {
 	// Rows that were saved in a generation from which table does not descend can be newer than any of its drops.
 	if m.NeedsInspection() || m.HasForeignGeneration(table) {
 		change.Operations = slices.DeleteFunc(slices.Clone(change.Operations), func(o PartitionOperation) bool { return o.AffectsRows(o.Partition) })
+		if len(change.Operations) > maxChangeOperations { // This change cannot be divided, because it must have the definition.
+			change.Operations = removeRepeatedOperations(change.Operations)
+		}
 	} else if len(change.Operations) > maxChangeOperations {
 		change.Operations = change.Operations[:maxChangeOperations]
 		change.Version = change.Operations[maxChangeOperations-1].Version
@@ -90,6 +93,19 @@ func (m *Manifest) PlanChange(table *Table, isConfirmed bool) *Change {
 		change.GenerationID = table.GetGenerationID()
 	}
 	return change
+}
+
+// removeRepeatedOperations keeps the last operation of each kind and partition, in order. That has the same effect, because
+// operations that do not affect rows only set a value. It modifies its argument.
+func removeRepeatedOperations(operations []PartitionOperation) []PartitionOperation {
+	lastVersions := map[PartitionOperation]uint64{}
+	getKey := func(o PartitionOperation) PartitionOperation {
+		return PartitionOperation{Kind: o.Kind, Partition: o.Partition}
+	}
+	for _, operation := range operations {
+		lastVersions[getKey(operation)] = operation.Version
+	}
+	return slices.DeleteFunc(operations, func(o PartitionOperation) bool { return o.Version != lastVersions[getKey(o)] })
 }
 
 // NeedsInspection reports whether the manifest was derived from part files, and has not been compared with the

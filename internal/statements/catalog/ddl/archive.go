@@ -70,12 +70,30 @@ func (p *planner) planArchiveStep(step *ArchiveStep) error {
 		AddSeal: source.IsRollupSource() || source.HasInsertQueue(), RemoveSeal: source.Seal != nil && source.Seal.Version == step.Version,
 	}
 	if isDue[step.Action] {
+		if err := checkSealSize(source, step.SealedPartitionIDs); err != nil {
+			return err
+		}
 		p.change.Archive = step
 		if source.IsRollupSource() {
 			p.describeEffect("(%s the archive of the views of %s)", step.Action, GetName(source))
 		} else {
 			p.describeEffect("(%s the insert queue of %s)", step.Action, GetName(source))
 		}
+	}
+	return nil
+}
+
+// checkSealSize refuses a seal with which the shards could not log the definition of source. The change of the step lacks that
+// definition, so its own limit does not cover the sum.
+func checkSealSize(source *schema.Table, partitionIDs []string) error {
+	if partitionIDs == nil {
+		return nil
+	}
+	sealed := *source
+	sealed.Seal = &schema.Seal{Version: source.Version + 1, PartitionIDs: partitionIDs}
+	if sizeBytes := len(encodeLoggedDefinition(&sealed)); sizeBytes > maximumChangeBytes {
+		return errcode.New(errcode.BadArguments, "the definition of table %s would have %d bytes with the %d partitions of the statement, and the limit is %d; split the statement",
+			GetName(source), sizeBytes, len(partitionIDs), maximumChangeBytes)
 	}
 	return nil
 }
