@@ -8,7 +8,8 @@
 
 **Fix.** A node writes and syncs 32 views at once, and repeats alone one that has lacked memory. An attempt skips the views whose token the target has. If the caller that runs a shared write gives up, another one continues at once.
 
-**Measured** with the tester's script, one run on a loaded machine: the first attempt succeeded after 4.6 s with 100 views, and after 2.9 s with 5. It refused 8 and 7 inserts with the retryable code 242, which is about 2 s of them.
+**Measured** with the tester's script, one run on a loaded machine: the first attempt succeeded after 4.5 s with 100 views, and after 2.6 s with 5. Meanwhile 8 and 6 attempts of inserts got the retryable code 242.
+The archive of a million rows for each of 32 views took its node to 780 MiB, with `memory_mib = 1024`.
 
 **Not built.** A `DELETE` could spare the inserts after its archive, as an expiry does, and then need no seal and refuse no insert. Salvage, the records in backups and the deduplication window all take the version of a `DELETE` for its boundary, so each would need a second one.
 
