@@ -97,6 +97,7 @@ func newSession(request Request) session {
 func (e *Executor) newExecution(ctx context.Context, s session, cancel context.CancelCauseFunc) *execution {
 	x := &execution{Executor: e, session: s, task: e.newTask(&s), counters: &scan.Counters{MaximumRows: s.Settings.MaxRowsToRead}}
 	x.environment = e.newEnvironment(ctx, &s, e.openAccount(&s, x.canRestart, cancel))
+	x.environment.Task = x.task
 	x.leaseContext, x.releaseLeases = context.WithCancel(ctx)
 	x.readsByUUID, x.tablesByName = map[string]*tableReads{}, map[sql.TableName]*schema.Table{}
 	x.trackedMemory = operator.NewMemory(x.environment.Memory, "", min(maximumTrackedBytes, 1+x.environment.Memory.GetLimitBytes()/trackedShare))

@@ -86,3 +86,26 @@ func TestEncodingHoldsSlotUnlessItWaits(t *testing.T) {
 		t.Errorf("error %v and the held slots %v, expected 1 while encoding, and 0 in a wait and at the end", err, counts)
 	}
 }
+
+// The scheduler has no slot, so a query ends only if it needs none.
+func TestStepsOfCoordinatorNeedSlot(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	node := c.nodes["s1r1"]
+	node.executor.scheduler = scheduler.New(0)
+	for _, text := range []string{
+		"SELECT sum(a.number + b.number) FROM numbers(1000) AS a CROSS JOIN numbers(1000) AS b",
+		"SELECT count() FROM numbers(1000000) WHERE cityHash64(number) = 1",
+		"SELECT x FROM (SELECT number FROM numbers(1000) LIMIT 500) ARRAY JOIN range(number) AS x ORDER BY x LIMIT 1",
+	} {
+		_, _, err := node.runFormatted(text+" SETTINGS max_execution_time = 0.3", "TSV")
+		checkError(t, err, errcode.TimeoutExceeded, "max_execution_time")
+	}
+	c.checkQueryResult("SELECT sum(number) FROM numbers(1000)", "499500\n", false)
+	node = c.nodes["s1r2"]
+	node.executor.scheduler = scheduler.New(1)
+	const nested = "SELECT count(), sum(n) FROM (SELECT count() AS n FROM numbers_mt(400000) GROUP BY number % 200000 ORDER BY n)"
+	if actual, _, err := node.runFormatted(nested, "TSV"); actual != "200000\t400000\n" || err != nil || node.executor.scheduler.CountIdleSlots() != 1 {
+		t.Errorf("result %q, error %v and %d idle slots, expected 200000, 400000 and 1", actual, err, node.executor.scheduler.CountIdleSlots())
+	}
+}

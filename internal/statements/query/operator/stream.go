@@ -17,6 +17,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/sql/aggregate"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
@@ -48,6 +49,8 @@ type Environment struct {
 	Memory      *Memory
 	Options     expr.Options
 	Data        map[string]plan.Data
+	// Task, if not nil, gives slots to the steps that Apply compiles. Their source must hold none.
+	Task *scheduler.Task
 	// RowsBeforeLimit counts the input of the steps with CountsRows.
 	RowsBeforeLimit atomic.Uint64
 	// HasNondeterministicStep is set once Apply has compiled a filter or a computed column that depends on more than the rows and Data.
@@ -96,7 +99,15 @@ func (e *Environment) AddData(name string, data plan.Data) {
 // Apply returns the result of steps on input.
 func (e *Environment) Apply(input Stream, steps []plan.Step) (Stream, error) {
 	var repeatedNames []string
-	for _, step := range steps {
+	var section *slotSection
+	sectionEnd := -1 // The index of its aggregation or sort.
+	for index, step := range steps {
+		if e.Task != nil && index > sectionEnd {
+			if count := countStepsInSlot(steps[index:]); count >= 0 {
+				section, sectionEnd = &slotSection{task: e.Task}, index+count
+				input = section.wrapInput(input)
+			}
+		}
 		if step.ArrayJoin != nil {
 			input = e.expandRepeated(input, slices.DeleteFunc(slices.Clone(repeatedNames), func(name string) bool {
 				return !slices.Contains(step.ArrayJoin.Arrays, name)
@@ -106,6 +117,9 @@ func (e *Environment) Apply(input Stream, steps []plan.Step) (Stream, error) {
 		}
 		if step.CountsRows {
 			input = e.countRows(input)
+		}
+		if index == sectionEnd {
+			input = section.wrapOutput(input)
 		}
 		output, err := e.applyStep(input, step)
 		if err != nil {
