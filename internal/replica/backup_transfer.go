@@ -34,9 +34,13 @@ const importTimeout = 24 * time.Hour
 type Export struct {
 	*part.Snapshot
 	Offsets []schema.StreamRange
-	g       *group
-	// detachedThrough is manifest.Manifest.ListDetachedThrough.
-	detachedThrough map[string]uint64
+	// MayHaveForgottenRows and ForgottenPartitions are the results of the methods of manifest.Manifest, for an insert with a token.
+	MayHaveForgottenRows bool
+	ForgottenPartitions  []string
+	g                    *group
+	// index is that of the last entry, viewStartIndex is manifest.ViewHistory.StartIndex, and detachedThrough is manifest.Manifest.ListDetachedThrough.
+	index, viewStartIndex uint64
+	detachedThrough       map[string]uint64
 }
 
 // OpenExport returns an export that includes every insert acknowledged before the call, at a table version of at least minimumVersion.
@@ -52,7 +56,11 @@ func (h *Host) OpenExport(ctx context.Context, tableUUID string, minimumVersion 
 		if index < machine.Manifest().Index() || machine.GetStatus().SalvageCount > 0 || !machine.Manifest().IsAt(machine.GetTable()) {
 			return errcode.New(errcode.AllReplicasAreStale, "replica %s lacks parts or DDL, or has salvage pending", h.node.Name)
 		}
-		export.detachedThrough = machine.Manifest().ListDetachedThrough()
+		state := machine.Manifest()
+		export.index, export.viewStartIndex, export.detachedThrough = state.Index(), state.Views.StartIndex, state.ListDetachedThrough()
+		if export.MayHaveForgottenRows = state.MayHaveForgottenRows(machine.GetTable(), state.InsertClock, manifest.Window{}); export.MayHaveForgottenRows {
+			export.ForgottenPartitions = state.ListForgottenPartitions(machine.GetTable())
+		}
 		export.Offsets, err = machine.GetStreamShard().ListBackupRanges()
 		return err
 	}})

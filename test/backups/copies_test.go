@@ -224,8 +224,7 @@ func testBackupKeepsSuspendedDeletes(f *fixture) {
 
 // WRONG-824: the restore repeats an archive, after which the copy has a version above that of the last DELETE.
 func testCopyOfDerivedTarget(f *fixture) {
-	f.runStatements("CREATE TABLE derived.t "+eventColumns, "CREATE TABLE derived.days (day UInt8, events UInt64) ENGINE = SummingMergeTree ORDER BY day",
-		"CREATE MATERIALIZED VIEW derived.v TO derived.days AS SELECT day, count() AS events FROM derived.t GROUP BY day")
+	f.createCountedTable("derived")
 	path := f.backUpDuringInserts("derived")
 	f.runStatements("DROP VIEW derived.v", "DELETE FROM derived.t WHERE id = 1", "RESTORE DATABASE derived AS derived2 FROM File('"+path+"')",
 		"DELETE FROM derived.days WHERE day = 2")

@@ -2,9 +2,14 @@ package backups
 
 import (
 	"fmt"
+	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
+	"sync"
+	"testing"
 
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
@@ -99,4 +104,95 @@ func testViewsReadRestoredDatabase(f *fixture) {
 	for _, name := range names {
 		f.requireResult("SELECT * FROM reports2."+name, "4")
 	}
+}
+
+func (f *fixture) createCountedTable(database string) {
+	f.runStatements("CREATE TABLE "+database+".t "+eventColumns, "CREATE TABLE "+database+".days (day UInt8, events UInt64) ENGINE = SummingMergeTree ORDER BY day",
+		fmt.Sprintf("CREATE MATERIALIZED VIEW %s.v TO %[1]s.days AS SELECT day, count() AS events FROM %[1]s.t GROUP BY day", database))
+}
+
+func formatDayInsert(database string, day int) string {
+	return fmt.Sprintf("INSERT INTO %s.t SETTINGS insert_deduplication_token = 'day-%d' VALUES (%[2]d, 1, '')", database, day)
+}
+
+// WRONG-825. An upload reads the list of its base between the opening of its export and the scan of its index.
+func TestCountedInsertsAreThoseOfBackupPosition(t *testing.T) {
+	t.Parallel()
+	destination := startS3Server(t)
+	server := startGatedServer(t, &destination)
+	f := startFixture(t, 1, "", destination)
+	// restoreInterruptedBackup runs statements while both tables of database wait there, and restores that backup with the suffix 2.
+	restoreInterruptedBackup := func(f *fixture, database string, statements ...string) {
+		f.runStatements(fmt.Sprintf("BACKUP DATABASE %s TO Disk('s3', '%[1]s-base')", database))
+		reached, opened := make(chan struct{}), make(chan struct{})
+		openGate := sync.OnceFunc(func() { close(opened) })
+		defer openGate()
+		server.interceptRequests(f.t, func(w http.ResponseWriter, request *http.Request, proxy http.Handler) {
+			if request.Method == http.MethodGet && strings.HasSuffix(request.URL.Path, "/parts.json") {
+				select {
+				case reached <- struct{}{}:
+				case <-opened:
+				}
+				<-opened
+			}
+			proxy.ServeHTTP(w, request)
+		})
+		f.runStatements(fmt.Sprintf("BACKUP DATABASE %s TO Disk('s3', '%[1]s') SETTINGS base_backup = Disk('s3', '%[1]s-base'), id = '%[1]s' ASYNC", database))
+		<-reached
+		<-reached
+		f.runStatements(statements...)
+		openGate()
+		f.node.WaitForResult(f.t, "SELECT status, error FROM system.backups WHERE id = '"+database+"'", "BACKUP_CREATED\t")
+		f.runStatements(fmt.Sprintf("RESTORE DATABASE %s AS %[1]s2 FROM Disk('s3', '%[1]s')", database))
+	}
+	f.runSubtest("later", func(f *fixture) {
+		f.createCountedTable("later")
+		f.runStatements(formatDayInsert("later", 1))
+		restoreInterruptedBackup(f, "later", formatDayInsert("later", 2), "ALTER TABLE later.t DROP PARTITION 2", "ALTER TABLE later.t DROP PARTITION 1")
+		f.runStatements(formatDayInsert("later2", 1), formatDayInsert("later2", 2))
+		f.requireResult("SELECT day, sum(events) FROM later2.days GROUP BY day ORDER BY day", "1\t1\n2\t1")
+	})
+	f.runSubtest("unlinked", func(f *fixture) {
+		f.createCountedTable("unlinked")
+		f.runStatements(formatDayInsert("unlinked", 1), "ALTER TABLE unlinked.t DROP PARTITION 1")
+		restoreInterruptedBackup(f, "unlinked", "DROP VIEW unlinked.v")
+		f.runStatements(formatDayInsert("unlinked2", 1))
+		f.requireResult("SELECT day, sum(events) FROM unlinked2.days GROUP BY day", "1\t1")
+	})
+}
+
+// WRONG-826
+func TestBackupKeepsRefusalsAfterLossOfJournals(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1, "")
+	f.runStatements("CREATE DATABASE lost")
+	f.createCountedTable("lost")
+	f.runStatements(formatDayInsert("lost", 1), formatDayInsert("lost", 2), "ALTER TABLE lost.t DROP PARTITION 1")
+	for _, node := range f.Nodes {
+		node.Query(t, "SYSTEM SYNC REPLICA lost.t")
+		node.Query(t, "SYSTEM SYNC REPLICA lost.days")
+	}
+	clustertest.KillNodes(f.Nodes...)
+	for _, node := range f.Nodes {
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "journal")))
+	}
+	f.wipeRegistry()
+	clustertest.StartNodes(t, f.Nodes...)
+	clustertest.WaitUntil(t, "the shard is restored", func() error {
+		if result := clustertest.RunCommand(t, "restore", "--config", f.ConfigPath, "--from-parts", "--keep-unproven"); result.ExitCode != 0 {
+			return fmt.Errorf("restore: %+v", result)
+		}
+		return nil
+	})
+	f.runStatements("ALTER TABLE lost.t RESUME STREAMS", "ALTER TABLE lost.days RESUME STREAMS")
+
+	// The refusal also survives a backup of the restored table.
+	for _, names := range [][2]string{{"lost", "lost2"}, {"lost2", "lost3"}} {
+		f.runStatements(fmt.Sprintf("BACKUP DATABASE %s TO File('%[1]s')", names[0]), fmt.Sprintf("RESTORE DATABASE %s AS %s FROM File('%[1]s')", names[0], names[1]))
+		f.requireError(formatDayInsert(names[1], 1), errcode.BadArguments, "has lost the record")
+		f.runStatements(formatDayInsert(names[1], 2), formatDayInsert(names[1], 3))
+		f.requireResult("SELECT sum(events) FROM "+names[1]+".days", "3")
+	}
+	// A repeat of the drop ends it, and a table without views has none.
+	f.runStatements("ALTER TABLE lost3.t DROP PARTITION 1", formatDayInsert("lost3", 1), "RESTORE TABLE lost.t AS alone.t FROM File('lost')", formatDayInsert("alone", 1))
 }

@@ -22,6 +22,23 @@ type Restored struct {
 	DeleteState RestoredDeleteState `json:"delete_state,omitempty"`
 	// AppliedDeletes has the DELETE statements of other tables of the lineage whose rows the backup lacked or the restore has removed.
 	AppliedDeletes DeleteSet `json:"applied_deletes,omitempty"`
+	// RecordLoss is set only for the source of a restored view.
+	RecordLoss *RecordLoss `json:"record_loss,omitempty"`
+}
+
+// RecordLoss says that shards of a backed-up table had lost the records of removed inserts that its views keep. It needs cluster format version 5.
+type RecordLoss struct {
+	Shards []int `json:"shards"`
+	// PartitionIDs has the dropped partitions to which those inserts can belong, sorted.
+	PartitionIDs []string `json:"partition_ids,omitempty"`
+}
+
+// FindRestoredLoss returns Restored.RecordLoss if that has shard, and otherwise nil.
+func (t *Table) FindRestoredLoss(shard int) *RecordLoss {
+	if t.Restored == nil || t.Restored.RecordLoss == nil || !slices.Contains(t.Restored.RecordLoss.Shards, shard) {
+		return nil
+	}
+	return t.Restored.RecordLoss
 }
 
 // DeleteSet has DELETE statements by the UUID of their table. Its ranges are ascending and not adjacent, so only a gap makes it grow.

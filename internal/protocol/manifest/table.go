@@ -40,6 +40,8 @@ type Table struct {
 	Shard   int
 	Streams schema.StreamCatalog
 	Views   Views
+	// RestoredLoss is schema.Restored.RecordLoss if that has this shard, and otherwise nil.
+	RestoredLoss *schema.RecordLoss
 	// HasGrown says that the table has got more shards. StartVersion is the version that has added this one, or 0.
 	HasGrown     bool
 	StartVersion uint64

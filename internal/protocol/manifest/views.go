@@ -75,8 +75,12 @@ func (m *Manifest) ListCountedPartitions(write BlockWrite) (counted, voided []st
 }
 
 // MayHaveForgottenRows reports whether the views can keep removed inserts that the index would know at now, had the history not been
-// derived from part files. window is that of an insert without a token, or zero.
-func (m *Manifest) MayHaveForgottenRows(now InsertClock, window Window) bool {
+// derived from part files, or table restored from a backup of such a history. window is that of an insert without a token, or zero.
+func (m *Manifest) MayHaveForgottenRows(table *Table, now InsertClock, window Window) bool {
+	// The clock of a restored table starts at 0. Its count includes the restored parts, so that ends no window.
+	if table.RestoredLoss != nil && m.Views.StartIndex != 0 && CountedWindow.Includes(InsertClock{}, now) && window.Includes(InsertClock{Count: now.Count}, now) {
+		return true
+	}
 	loss := InsertClock{Seconds: m.RecordLossSeconds, Count: m.RecordLossCount}
 	return m.RebuiltIn != 0 && m.Views.UnknownBelow != 0 && CountedWindow.Includes(loss, now) && (window == Window{} || window.Includes(loss, now))
 }
@@ -84,14 +88,17 @@ func (m *Manifest) MayHaveForgottenRows(now InsertClock, window Window) bool {
 // ListForgottenPartitions returns the partitions that have had no rows since a drop by name, which the views have survived, and which
 // precedes a history from part files. Such a history pauses its streams, so StreamPause.Version is at least its first table version.
 func (m *Manifest) ListForgottenPartitions(table *Table) (ids []string) {
+	if table.RestoredLoss != nil {
+		ids = slices.Clone(table.RestoredLoss.PartitionIDs)
+	}
 	for _, operation := range table.ListOperationsAfter(m.Views.FirstVersion) {
-		switch partition := m.Partitions[operation.Partition]; {
+		switch {
 		case operation.Kind != DropPartition:
 		case operation.Version > m.StreamPause.Version:
 			ids = slices.DeleteFunc(ids, operation.AffectsRows)
-		case operation.Partition != "" && (partition == nil || len(partition.Parts) == 0):
+		case operation.Partition != "":
 			ids = append(ids, operation.Partition)
 		}
 	}
-	return ids
+	return slices.DeleteFunc(ids, func(id string) bool { return m.Partitions[id] != nil && len(m.Partitions[id].Parts) > 0 })
 }

@@ -94,7 +94,7 @@ func (t *Tickets) Reserve(shard Shard, request *Request) (Grant, *Refusal) {
 
 // markForgottenRows sets verdict.MayBeForgotten for a block that a client can repeat. The streams of such a history are paused instead.
 func markForgottenRows(shard Shard, request *Request, block manifest.Block, verdict *manifest.Verdict) {
-	if !shard.State.MayHaveForgottenRows(shard.State.GetClock(shard.ClockSeconds), block.Window) || shard.Table == nil {
+	if shard.Table == nil || !shard.State.MayHaveForgottenRows(shard.Table, shard.State.GetClock(shard.ClockSeconds), block.Window) {
 		return
 	}
 	if kind := identity.GetKind(block); kind == identity.Token || kind == identity.Content {

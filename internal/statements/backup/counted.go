@@ -3,8 +3,10 @@ package backup
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica"
 )
@@ -60,4 +62,19 @@ func (s *Service) loadCountedInserts(ctx context.Context, t *transfer, group man
 		t.reportStep()
 		return s.Shards.LogCountedInserts(ctx, group, inserts)
 	})
+}
+
+// combineRecordLosses takes the report of each shard, in order. It returns nil unless one has lost records of counted inserts.
+func combineRecordLosses(reports []transferReport) *schema.RecordLoss {
+	combined := &schema.RecordLoss{}
+	for index, report := range reports {
+		if report.RecordLoss != nil {
+			combined.Shards = append(combined.Shards, index+1)
+			combined.PartitionIDs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(combined.PartitionIDs, report.RecordLoss.PartitionIDs))))
+		}
+	}
+	if combined.Shards == nil {
+		return nil
+	}
+	return combined
 }

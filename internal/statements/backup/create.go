@@ -313,6 +313,7 @@ func (c *creation) copyVersions(ctx context.Context, tables []*ddl.Table, prepar
 			return c.createUploadRequest(definition, shard, copied.PartitionIDs)
 		})
 		copied.HasUnarchivedInserts = slices.ContainsFunc(reports[index], func(report transferReport) bool { return report.HasUnarchivedInserts })
+		copied.RecordLoss = combineRecordLosses(reports[index])
 		for _, request := range requests {
 			copied.ShardDirectories = append(copied.ShardDirectories, request.Directory)
 		}

@@ -53,6 +53,8 @@ type tableBackup struct {
 	LastDeleteVersion uint64 `json:"last_delete_version,omitempty"`
 	// HasUnarchivedInserts says that a view of the table can derive rows from its parts, which the parts of the target lack.
 	HasUnarchivedInserts bool `json:"has_unarchived_inserts,omitempty"`
+	// RecordLoss is set only for the source of a view.
+	RecordLoss *schema.RecordLoss `json:"record_loss,omitempty"`
 	// ShardDirectories has, for each shard, the directory of its shardList and its new files, within the backup.
 	ShardDirectories []string `json:"shard_directories,omitempty"`
 }

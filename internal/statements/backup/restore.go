@@ -147,6 +147,11 @@ func (r *statementRun) planRestore(ctx context.Context, stored *root) (publicati
 	if err := cmp.Or(r.checkChosenClusters(), r.markDerivedViews(publication.Objects, tables)); err != nil {
 		return nil, nil, err
 	}
+	for index, object := range publication.Objects {
+		if table := findRestoredTable(tables, object.Source.Definition.UUID); table != nil && table.hasViews {
+			publication.Objects[index].RecordLoss = table.RecordLoss
+		}
+	}
 	// As in ClickHouse, a missing database is created also for a single table.
 	for _, object := range publication.Objects {
 		if !strings.HasPrefix(object.Name.Name, ddl.InnerTablePrefix) {

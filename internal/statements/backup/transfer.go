@@ -60,6 +60,8 @@ type transferReport struct {
 	StepCount                                                    uint64 // Rises with any progress.
 	FileCount, SizeBytes, TransferredFileCount, TransferredBytes uint64
 	HasUnarchivedInserts, IsDone                                 bool
+	// RecordLoss is that of an upload with HasViews, without Shards.
+	RecordLoss *schema.RecordLoss `cbor:",omitempty"`
 }
 
 var (
@@ -74,6 +76,7 @@ type transfer struct {
 	backup               location
 	stepCount            atomic.Uint64
 	hasUnarchivedInserts atomic.Bool
+	recordLoss           atomic.Pointer[schema.RecordLoss]
 }
 
 func (t *transfer) reportStep() { t.stepCount.Add(1) }
@@ -82,6 +85,7 @@ func (t *transfer) createReport() transferReport {
 	return transferReport{
 		StepCount: t.stepCount.Load(), FileCount: t.FileCount.Load(), SizeBytes: t.SizeBytes.Load(),
 		TransferredFileCount: t.TransferredFileCount.Load(), TransferredBytes: t.TransferredBytes.Load(), HasUnarchivedInserts: t.hasUnarchivedInserts.Load(),
+		RecordLoss: t.recordLoss.Load(),
 	}
 }
 

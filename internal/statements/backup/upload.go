@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/storage/objectstore"
@@ -67,6 +68,9 @@ func (s *Service) uploadShard(ctx context.Context, t *transfer) error {
 	if t.HasViews {
 		if list.CountedObjectCount, err = t.storeCountedInserts(ctx, export); err != nil {
 			return err
+		}
+		if export.MayHaveForgottenRows {
+			t.recordLoss.Store(&schema.RecordLoss{PartitionIDs: export.ForgottenPartitions})
 		}
 	}
 	err = runForEach(ctx, concurrentFileCount, len(files), func(ctx context.Context, index int) (err error) {

@@ -50,10 +50,11 @@ type RestoredObject struct {
 	ViewName sql.TableName
 	// IsArchived says that the target has the rows of this view for all inserts of the backup.
 	IsArchived bool
-	// Deletes, DeleteState and AppliedDeletes become the fields of schema.Restored.
+	// Deletes, DeleteState, AppliedDeletes and RecordLoss become the fields of schema.Restored.
 	Deletes        []schema.RestoredDeletes
 	DeleteState    schema.RestoredDeleteState
 	AppliedDeletes schema.DeleteSet
+	RecordLoss     *schema.RecordLoss
 }
 
 func (p *planner) stageRestore(statement *StageRestore) error {
@@ -174,6 +175,7 @@ func (p *planner) putRestoredObject(object RestoredObject) (table *Table, _ erro
 			table.Definition.Restored = &schema.Restored{
 				LineageUUID: staged.Restored.LineageUUID, Version: staged.Restored.Version, SourceUUID: source.Definition.UUID, Deletes: object.Deletes,
 				DeleteState: object.DeleteState, AppliedDeletes: object.AppliedDeletes, SourceName: GetName(source.Definition).String(), SourceVersion: source.Definition.Version,
+				RecordLoss: object.RecordLoss,
 			}
 		}
 		table.IsTTLSuspended, table.KafkaTopics = source.IsTTLSuspended, source.KafkaTopics
