@@ -85,8 +85,7 @@ func ValidatePasswordHash(hash string) error {
 type Authenticator struct {
 	accounts atomic.Pointer[accountTable]
 	cacheKey []byte
-	// hashSlot admits one bcrypt computation at a time, so that wrong passwords cost at most one core.
-	hashSlot chan struct{}
+	hashSlot *hashSlot
 	// checks gives the concurrent logins with the same credentials one position in the queue for hashSlot. There are
 	// many after a start, and when clients still send a password that has been changed.
 	checks      singleflight.Group
@@ -109,7 +108,7 @@ type accountState struct {
 // NewAuthenticator returns an authenticator for accounts. Without accounts it is open: every client is
 // an admin, whatever credentials it sends.
 func NewAuthenticator(accounts []Account) *Authenticator {
-	authenticator := &Authenticator{cacheKey: []byte(rand.Text()), hashSlot: make(chan struct{}, 1), compareHash: bcrypt.CompareHashAndPassword}
+	authenticator := &Authenticator{cacheKey: []byte(rand.Text()), hashSlot: newHashSlot(), compareHash: bcrypt.CompareHashAndPassword}
 	authenticator.SetAccounts(accounts)
 	return authenticator
 }
@@ -135,7 +134,8 @@ func (a *Authenticator) SetAccounts(accounts []Account) {
 func (a *Authenticator) IsOpen() bool { return a.accounts.Load() == nil }
 
 // Authenticate returns the user, or an AuthenticationFailed error. An empty name is DefaultUserName.
-func (a *Authenticator) Authenticate(ctx context.Context, name, password string) (User, error) {
+// clientAddress has the form host:port.
+func (a *Authenticator) Authenticate(ctx context.Context, clientAddress, name, password string) (User, error) {
 	if name == "" {
 		name = DefaultUserName
 	}
@@ -147,7 +147,7 @@ func (a *Authenticator) Authenticate(ctx context.Context, name, password string)
 	if !isKnown {
 		account = &accountState{Account: Account{Name: name, PasswordHash: table.dummyHash}}
 	}
-	isValid, err := a.verifyPassword(ctx, account, password)
+	isValid, err := a.verifyPassword(ctx, clientAddress, account, password)
 	if err != nil {
 		return User{}, err
 	}
@@ -157,7 +157,7 @@ func (a *Authenticator) Authenticate(ctx context.Context, name, password string)
 	return User{Name: name, Role: account.Role}, nil
 }
 
-func (a *Authenticator) verifyPassword(ctx context.Context, account *accountState, password string) (bool, error) {
+func (a *Authenticator) verifyPassword(ctx context.Context, clientAddress string, account *accountState, password string) (bool, error) {
 	hasher := hmac.New(sha256.New, a.cacheKey)
 	hasher.Write([]byte(password))
 	digest := hasher.Sum(nil)
@@ -169,12 +169,11 @@ func (a *Authenticator) verifyPassword(ctx context.Context, account *accountStat
 			return false, err
 		}
 		results := a.checks.DoChan(string(digest)+account.PasswordHash+account.Name, func() (any, error) {
-			select {
-			case a.hashSlot <- struct{}{}:
-				defer func() { <-a.hashSlot }()
-			case <-ctx.Done():
-				return false, ctx.Err()
+			release, err := a.hashSlot.acquire(ctx, clientAddress)
+			if err != nil {
+				return false, err
 			}
+			defer release()
 			isValid := a.compareHash([]byte(account.PasswordHash), []byte(password)) == nil
 			if isValid {
 				account.verifiedDigest.Store(&digest)

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"fmt"
 	"net/http/httptest"
 	"strings"
 	"sync"
@@ -37,7 +38,7 @@ func TestAuthenticate(t *testing.T) {
 		{"unknown", "secret", User{}},
 		{"", "", User{}},
 	} {
-		actual, err := authenticator.Authenticate(t.Context(), test.name, test.password)
+		actual, err := authenticator.Authenticate(t.Context(), "client:1", test.name, test.password)
 		if actual != test.expected || errcode.Is(err, errcode.AuthenticationFailed) != (test.expected == User{}) {
 			t.Errorf("Authenticate(%q, %q) = %v, %v, expected %v", test.name, test.password, actual, err, test.expected)
 		}
@@ -58,7 +59,7 @@ func TestPasswordChangeDelaysNoOtherLogin(t *testing.T) {
 		}
 		checkLogin := func(name, password string, isValid bool, maxHashCount int) {
 			start, limit := time.Now(), time.Duration(maxHashCount)*hashDuration
-			_, err := authenticator.Authenticate(t.Context(), name, password)
+			_, err := authenticator.Authenticate(t.Context(), "client:1", name, password)
 			if isValid && err != nil || !isValid && !errcode.Is(err, errcode.AuthenticationFailed) || time.Since(start) > limit {
 				t.Errorf("login of %s with %q: error %v after %v of simulated time", name, password, err, time.Since(start))
 			}
@@ -72,7 +73,7 @@ func TestPasswordChangeDelaysNoOtherLogin(t *testing.T) {
 		synctest.Wait()
 		// The dashboards join the check of a client that leaves while it is queued.
 		ctx, cancel := context.WithCancel(t.Context())
-		clients.Go(func() { _, _ = authenticator.Authenticate(ctx, "reader", "old") })
+		clients.Go(func() { _, _ = authenticator.Authenticate(ctx, "client:1", "reader", "old") })
 		synctest.Wait()
 		for range dashboardCount {
 			clients.Go(func() { checkLogin("reader", "old", false, 3) })
@@ -136,8 +137,40 @@ func BenchmarkAuthenticate(b *testing.B) {
 	for name, password := range map[string]string{"cached": "secret", "bcrypt": "wrong"} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				_, _ = authenticator.Authenticate(b.Context(), "writer", password)
+				_, _ = authenticator.Authenticate(b.Context(), "client:1", "writer", password)
 			}
 		})
 	}
+}
+
+func TestWrongPasswordsOfOneHostDelayOthersByOneCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hashDuration = 70 * time.Millisecond
+		authenticator := NewAuthenticator([]Account{{Name: "writer", PasswordHash: "right"}})
+		authenticator.compareHash = func(hash, password []byte) error {
+			if time.Sleep(hashDuration); string(hash) != string(password) {
+				return bcrypt.ErrMismatchedHashAndPassword
+			}
+			return nil
+		}
+		var clients sync.WaitGroup
+		ctx, cancel := context.WithCancel(t.Context())
+		for index := range 1000 {
+			clients.Go(func() {
+				_, _ = authenticator.Authenticate(ctx, fmt.Sprint("other:", index), "writer", fmt.Sprint(index))
+			})
+		}
+		synctest.Wait()
+		start := time.Now()
+		if _, err := authenticator.Authenticate(t.Context(), "client:1", "writer", "right"); err != nil || time.Since(start) > 2*hashDuration {
+			t.Errorf("error %v after %v of simulated time, expected success within two checks", err, time.Since(start))
+		}
+		cancel()
+		clients.Wait()
+		time.Sleep(2 * hashDuration)
+		synctest.Wait()
+		if hostCount := len(authenticator.hashSlot.byHost); hostCount > 0 {
+			t.Errorf("%d hosts have a queue after their logins have ended", hostCount)
+		}
+	})
 }

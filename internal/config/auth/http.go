@@ -27,7 +27,7 @@ func (a *Authenticator) AuthenticateRequest(request *http.Request) (User, error)
 			name, password = parameters.Get("user"), parameters.Get("password")
 		}
 	}
-	return a.Authenticate(request.Context(), name, password)
+	return a.Authenticate(request.Context(), request.RemoteAddr, name, password)
 }
 
 // checkOrigin uses headers that browsers set and scripts cannot change. It covers GET too, because a

@@ -130,7 +130,7 @@ func (c *connection) runHandshake() error {
 	}
 	ctx, cancel := context.WithTimeout(c.server.accepting, handshakeTimeout)
 	defer cancel()
-	user, err := c.server.config.Authenticator.Authenticate(ctx, hello.user, hello.password)
+	user, err := c.server.config.Authenticator.Authenticate(ctx, c.socket.RemoteAddr().String(), hello.user, hello.password)
 	if err != nil {
 		return err
 	}

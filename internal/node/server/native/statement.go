@@ -65,7 +65,7 @@ func (c *connection) runQuery() error {
 	if err := s.skipEmptyData(); err != nil {
 		return err
 	}
-	user, err := c.server.config.Authenticator.Authenticate(c.ctx, c.session.User.Name, c.password)
+	user, err := c.server.config.Authenticator.Authenticate(c.ctx, c.socket.RemoteAddr().String(), c.session.User.Name, c.password)
 	if err != nil {
 		return protocolError{err}
 	}
