@@ -171,6 +171,8 @@ var mutations = []mutation{
 	{"ttl-drops-whole-parts", "ttl-drop-after-merge", "quarantines", []edit{{
 		"protocol/manifest/apply.go", " && partition.Parts[start].Min == r.Min && partition.Parts[end-1].Max == r.Max", "",
 	}}},
+	{"ttl-needs-clock-of-peer", "ttl-beside-fast-clock", notExpired, []edit{{"protocol/replication/status.go", "min(peerTime, g.clock.Wall.Unix())", "g.clock.Wall.Unix()"}}},
+	{"ttl-needs-clock-of-leader", "ttl-beside-fast-clock", notExpired, []edit{{"protocol/replication/status.go", "min(peerTime, g.clock.Wall.Unix())", "peerTime"}}},
 	{"ttl-schema-version", "ttl-drop-after-alter", notExpired, []edit{{
 		"protocol/replication/table.go", "g.manifest.Version != drop.Version", "false",
 	}}},

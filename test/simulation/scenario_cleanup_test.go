@@ -28,6 +28,7 @@ var dropScenarios = []scenario{
 	{name: "drop-of-detached-partition", run: runDropOfDetachedPartition},
 	{name: "ttl-drop-after-merge", run: runTTLDropAfterMerge},
 	{name: "ttl-drop-after-alter", run: runTTLDropAfterAlter},
+	{name: "ttl-beside-fast-clock", run: runTTLBesideFastClock},
 }
 
 var trimScenarios = []scenario{
@@ -162,6 +163,25 @@ func runCommitAfterDrop(s *script, _, _, _ *node) {
 func (s *script) planTTLDrop(leader *node) *replication.Request {
 	s.waitFor("a part has expired", func() bool { return leader.planTTLDrop() != nil })
 	return leader.planTTLDrop()
+}
+
+// The clock of each replica in turn is a day ahead. The rows expire in an hour, and so only once two clocks are.
+func runTTLBesideFastClock(s *script, r1, r2, r3 *node) {
+	expiring := s.createInsertInto("1")
+	expiring.expiresAt = s.now + time.Hour
+	s.save(expiring)
+	for _, n := range []*node{r1, r2, r3} {
+		n.clockOffset = 24 * time.Hour
+		s.saveNew("2")
+		if s.runFor(2 * time.Second); r1.planTTLDrop() != nil { // The leader has its report by then.
+			s.fail("the leader drops a part which has not expired, beside the fast clock of %s", names[n.replica])
+		}
+		n.clockOffset = 0
+		s.runFor(2 * time.Second)
+	}
+	r1.clockOffset, r2.clockOffset = 2*time.Hour, 2*time.Hour
+	s.saveNew("2")
+	s.call(s.planTTLDrop(r1))
 }
 
 // Neither DROP PARTITION nor the TTL removes detached rows.
