@@ -11,4 +11,5 @@ The scenario `migration` accepted the older copy whenever the holder of the newe
 | A group that has started does not start as new. | Off after any forced generation | Always on. An exception for a start in a generation that the node had not confirmed was never needed in 1,500 schedules, and was left out. |
 | The migration takes the newest copy. | Off if its holder restarted after 10 s | Off only if the proposer had run for 10 s, and its last request for the holder's report found that node down. That is [the documented rule](../../docs/catalog.md#migration). |
 
-**Tests.** `TestSimulatedSchedules` and `TestScenarios/migration`. The scenario passed 600 seeds. With a tenth of `migrationTimeout` it fails for 2 of 60.
+**Tests.** `TestSimulatedSchedules` and `TestScenarios/migration`. If a node with a forced generation removes the tables that its copy lacks, 4 of the 100 default schedules fail.
+The scenario passed 600 seeds. With a tenth of `migrationTimeout` it fails for 2 of 60.

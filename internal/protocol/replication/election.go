@@ -20,6 +20,9 @@ const (
 	// the fetches of a rebuild can queue on a link for longer.
 	voteTimeout      = 300 * time.Millisecond
 	maxVoteDoublings = 3
+	// After a pre-vote has timed out, the next one repeats its request only after voteRequestDelayPerGroup times the number of groups.
+	// Thousands of groups that repeat theirs in each tick delay every vote beyond its timeout (journal/bugs/HANG-775.md).
+	voteRequestDelayPerGroup = 500 * time.Microsecond
 	// prepareTimeout is how long a candidate waits for its own promise and then the voters'. Each needs a journal sync, so
 	// it doubles with every campaign that ends for it, up to maxPrepareDoublings times.
 	// The time that the disks of any quorum are known to need is added.
@@ -85,23 +88,24 @@ const (
 
 // candidacy is one attempt at an epoch change.
 type candidacy struct {
-	phase            phase
-	round            uint64
-	startedAt        time.Duration
-	deadline         time.Duration // Of the phases voting, awaitingLeader and preparing.
-	nextPrepareAt    time.Duration
-	claimedAt        time.Duration
-	promiseDuration  time.Duration // From claimedAt until the last promise that was awaited.
-	command          *RestoreCommand
-	votes            [replicaCount]*Report
-	reports          [replicaCount]*Report
-	files            [replicaCount][]inventory.File
-	needsFiles       bool
-	image            *registry.Image
-	epoch            manifest.Epoch // 0 before the claim.
-	guard            registry.Guard
-	transactionCount int
-	headStamp        registry.Stamp // Of the first head that the candidate writes.
+	phase             phase
+	round             uint64
+	startedAt         time.Duration
+	deadline          time.Duration // Of the phases voting, awaitingLeader and preparing.
+	nextVoteRequestAt time.Duration
+	nextPrepareAt     time.Duration
+	claimedAt         time.Duration
+	promiseDuration   time.Duration // From claimedAt until the last promise that was awaited.
+	command           *RestoreCommand
+	votes             [replicaCount]*Report
+	reports           [replicaCount]*Report
+	files             [replicaCount][]inventory.File
+	needsFiles        bool
+	image             *registry.Image
+	epoch             manifest.Epoch // 0 before the claim.
+	guard             registry.Guard
+	transactionCount  int
+	headStamp         registry.Stamp // Of the first head that the candidate writes.
 }
 
 // SetRestoreCommand makes command pending. A nil command withdraws the flags of the pending one. The request
@@ -244,7 +248,9 @@ func (g *Group) tickElection() {
 		g.election.voteDoublings = min(g.election.voteDoublings+1, maxVoteDoublings)
 		g.finishPreVote()
 	case c.phase == voting:
-		g.requestVotes(false) // A node drops the request until it has started its replica of a new table.
+		if now >= c.nextVoteRequestAt {
+			g.requestVotes(false) // A node drops the request until it has started its replica of a new table.
+		}
 	case c.phase == awaitingLeader && now >= c.deadline:
 		c.phase = rereading
 		g.readForCandidate(0)
@@ -283,6 +289,9 @@ func (g *Group) startPreVote() {
 
 // requestVotes omits a replica whose vote cannot arrive, because each request would still postpone its campaign.
 func (g *Group) requestVotes(includesVoters bool) {
+	if g.election.voteDoublings > 0 {
+		g.candidacy.nextVoteRequestAt = g.clock.Elapsed + time.Duration(g.clusterGroupCount)*voteRequestDelayPerGroup
+	}
 	for replica, vote := range g.candidacy.votes {
 		if (vote == nil || includesVoters && replica != g.config.Replica) && g.peers[replica] != 0 {
 			g.send(replica, Message{PreVote: &PreVote{Round: g.candidacy.round}})
