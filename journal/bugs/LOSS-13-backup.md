@@ -55,3 +55,20 @@ An independent test of that check loaded an insert of 9e569eb with two partition
 `FREEZE`, the load got code 117: the rows of the other partition made the check require the attempt ID in the absent one. The check now exempts a partition that an
 incomplete insert lacks, because a load does not skip it. A first version counted records instead of partitions, which fails for an insert with an alias.
 `TestAbsentPartitionOfIncompleteInsertIsNotAmbiguous` fails without the fix.
+
+## An equal insert of uncertain age
+
+An insert whose equal was dropped inherited its origin whenever the [lower bound of the age](../window-edge.md) was inside the window. If it was a new insert, a later load skipped the dropped one, with success.
+The age is uncertain at the end of a window after a failover, and for a whole window after a forced restore or a `RESTORE`.
+
+| Option | Result |
+| --- | --- |
+| Refuse the insert, as beside saved rows | Not built. Dropping a day and loading it again is an ordinary repair after a restore. It would get code 117 for an hour, whose advice is to treat a retry as saved. |
+| **Store it with its own origin, and refuse the load** | The refusal comes only where the difference matters. It is the rule that a lost record of the dropped attempt already had, so no field is new. |
+
+An insert still inherits the origin of rows that a void has removed, because salvage returns those without a question.
+
+**Cost and limits.** The load beside a true retry of uncertain age gets code 117, after it has loaded all other inserts. If that retry is frozen and dropped too, the two origins look like distinct inserts,
+and `allow_non_empty_tables = 1` loads both backups. Before, they counted once, also if they were distinct. Telling that case would need a mark in the insert record. An origin that was inherited earlier stays.
+
+**Tests.** `TestLoadBesideEqualInsertOfUncertainAgeIsRefused`, `TestStatementsOnThreeShards/uncertain`.

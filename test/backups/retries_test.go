@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 func testFallbackTokenAfterRestore(f *fixture) {
@@ -35,4 +36,13 @@ func TestQueuedRetriesInAnotherClusterAreDuplicates(t *testing.T) {
 	clustertest.StartNodes(t, f.ListReplicas(2)...)
 	f.requireResult("SELECT count() FROM t SETTINGS select_sequential_consistency = 1", fmt.Sprint(30*batchCount))
 	f.requireResult("SELECT count() FROM t SETTINGS select_sequential_consistency = 1, read_rejected_inserts = 1", "0")
+}
+
+// LOSS-13: the age of a restored insert is uncertain, so an equal one after its drop can be a retry or a new insert.
+func testLoadBesideEqualInsertOfUncertainAge(f *fixture) {
+	const alter, values = "ALTER TABLE uncertain.copy ON CLUSTER '{cluster}' ", " VALUES (1, 1, '')"
+	f.runStatements("CREATE TABLE uncertain.t "+eventColumns, "INSERT INTO uncertain.t"+values, "BACKUP TABLE uncertain.t TO File('uncertain')",
+		"RESTORE TABLE uncertain.t AS uncertain.copy FROM File('uncertain')", alter+"FREEZE WITH NAME 'uncertain'", alter+"DROP PARTITION 1", "INSERT INTO uncertain.copy"+values)
+	f.requireError(alter+"ATTACH BACKUP 'uncertain' SETTINGS allow_non_empty_tables = 1", errcode.IncorrectData, "can be its retry")
+	f.requireResult("SELECT count() FROM uncertain.copy SETTINGS select_sequential_consistency = 1", "1")
 }

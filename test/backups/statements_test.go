@@ -43,6 +43,7 @@ func TestStatementsOnThreeShards(t *testing.T) {
 	f.runSubtest("replaced", testReplacementDoesNotReturnDeletedRows)
 	f.runSubtest("suspended", testBackupKeepsSuspendedDeletes)
 	f.runSubtest("derived", testCopyOfDerivedTarget)
+	f.runSubtest("uncertain", testLoadBesideEqualInsertOfUncertainAge)
 	f.runSubtest("siblings", testRestoredNullTableKnowsDroppedView)
 	f.runSubtest("damage", testDamagedObjects)
 	f.runSubtest("refusals", testRefusals)

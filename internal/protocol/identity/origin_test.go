@@ -184,3 +184,43 @@ func TestAbsentPartitionOfIncompleteInsertIsNotAmbiguous(t *testing.T) {
 		}
 	}
 }
+
+// LOSS-13. The first insert is logged at 10 s with a window of 30 s and dropped. An equal one is stored, and then the first is loaded.
+func TestLoadBesideEqualInsertOfUncertainAgeIsRefused(t *testing.T) {
+	for name, test := range map[string]struct {
+		epochStart   manifest.EpochStart
+		equalSeconds uint64
+		isSwept      bool
+		expected     manifest.VerdictKind
+	}{
+		"certain retry":        {manifest.EpochStart{}, 20, false, manifest.DuplicateBlock},
+		"end of the window":    {manifest.EpochStart{}, 40, false, manifest.ConflictBlock},
+		"swept record":         {manifest.EpochStart{}, 40, true, manifest.ConflictBlock},
+		"after the window":     {manifest.EpochStart{}, 41, false, manifest.NewBlock},
+		"after forced restore": {manifest.EpochStart{LacksRecords: true}, 20, false, manifest.ConflictBlock},
+	} {
+		for _, firstGeneration := range []uint32{0, 1} {
+			state, first, equal := manifest.New(), createTokenlessEntry(1), createTokenlessEntry(2)
+			first.Insert.Blocks[0].Generation = firstGeneration
+			writes := applyAtSeconds(state, 10, first)
+			applyAtSeconds(state, 11, truncateEntry)
+			epochStart := &manifest.Entry{EpochStart: &test.epochStart}
+			epochStart.AssignPosition(state.Head, state.Head.Position.Epoch+1)
+			state.Apply(epochStart)
+
+			stored := &equal.Insert.Blocks[0]
+			verdict, _ := identity.DecideAt(state, test.equalSeconds, manifest.Block{BlockIdentity: stored.BlockIdentity, Window: manifest.Window{Seconds: 30}}, writes, nil)
+			if verdict.Kind != manifest.NewBlock {
+				t.Fatalf("%s: the equal insert has verdict %+v, expected a new block", name, verdict)
+			}
+			if stored.Generation, stored.Keys.OriginID = verdict.Generation, verdict.OriginID; test.isSwept {
+				writes = nil
+			}
+			writes = append(writes, applyAtSeconds(state, test.equalSeconds, equal)...)
+			block := manifest.Block{BlockIdentity: first.Insert.Blocks[0].BlockIdentity, IsReloaded: true, OriginRule: manifest.KeepBothOrigins, SourceSeconds: 10}
+			if verdict, _ := identity.Decide(state, block, writes); verdict.Kind != test.expected {
+				t.Errorf("%s, generation %d: the load has verdict %+v, expected kind %d", name, firstGeneration, verdict, test.expected)
+			}
+		}
+	}
+}
