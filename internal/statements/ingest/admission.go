@@ -255,6 +255,14 @@ func (a *Admission) setPriority(priority int) {
 	}
 }
 
+// leaveBackgroundClass gives an insert with a priority the share of a backfill, for work that must end within its timeout. It keeps its later deadline.
+func (a *Admission) leaveBackgroundClass() {
+	if a.priority > 0 {
+		a.releaseCPU()
+		a.worker = a.service.scheduler.NewTask(scheduler.Bulk, a.deadline).NewWorker()
+	}
+}
+
 // acquireCPU takes a CPU slot. If the insert has one, it lets more urgent work run first.
 func (a *Admission) acquireCPU() error {
 	if a.worker == nil {

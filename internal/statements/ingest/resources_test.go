@@ -17,6 +17,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/expr"
@@ -255,4 +256,26 @@ func TestRefusedBatchDoesNotFailOtherInsert(t *testing.T) {
 		t.Fatalf("error %v, expected a retryable refusal", err)
 	}
 	require.NoError(t, admissions[0].ReserveDecoded(halfBytes/2))
+}
+
+// The merge of its runs must end within its timeout, which the share of the class Background does not allow beside queries.
+func TestSpilledInsertWithPriorityIsMergedAsBackfill(t *testing.T) {
+	f := newFixture(t, 1<<20)
+	f.follower.spillBytes, f.follower.scheduler = 128<<10, scheduler.New(1)
+	insert, err := f.follower.Begin(t.Context(), testTable, Options{Priority: 1})
+	require.NoError(t, err)
+	defer insert.Abort()
+	const rowCount = 100_000
+	require.NoError(t, insert.Append(&format.Batch{
+		Fields: []column.Field{{Name: "id", Type: column.UInt32}},
+		Block:  &column.Block{RowCount: rowCount, Vectors: []column.Vector{column.NewFixed(column.FillSequence(nil, rowCount)...)}},
+	}))
+	if load := f.follower.scheduler.GetLoad(scheduler.Bulk); load.UsedTime != 0 || insert.spill == nil {
+		t.Fatalf("%v as a backfill before the commit, and the spill %v; expected no time, and a spill", load.UsedTime, insert.spill)
+	}
+	_, err = insert.Commit(t.Context())
+	require.NoError(t, err)
+	if f.follower.scheduler.GetLoad(scheduler.Bulk).UsedTime == 0 {
+		t.Error("the commit has used no time as a backfill")
+	}
 }

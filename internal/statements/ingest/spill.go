@@ -164,6 +164,7 @@ func (i *Insert) writeRuns() error {
 
 // commitSpilled merges the runs of each partition into one part, and saves those.
 func (i *Insert) commitSpilled(request *commitRequest) outcome {
+	i.admission.leaveBackgroundClass()
 	if err := i.admission.acquireCPU(); err != nil {
 		return outcome{err: err}
 	}
