@@ -15,6 +15,7 @@ the problem has the error, and a gauge feeds an alert. A new loop needs one call
 | The scrub, the sweep of block IDs, the record of a forced restore | A log line | Reported. A failed scrub starts again after 30 s, not after up to an hour. |
 | Moves and deletions of files, the compaction of packs, the sync of new parts | A log line, and no retry | Reported and [repeated](file-ownership.md) |
 | The query log, states of projections and views, staging tables of a `RESTORE` | A log line | Reported for the node |
+| The removal of a dropped table or of an incomplete `FREEZE` ([OTHER-814](bugs/OTHER-814.md)); the application of the catalog | A log line, or the statement's error | Reported for the node |
 | The move of a stream | A debug line | Reported for the node |
 | Merges, salvage, the catalog, Kafka, the registry | Their own fields, which `OPTIMIZE`, the runbook and nodes of format 4 read | The same |
 | The automatic balancing of streams, the record of a passed window | A log line, or nothing | The same. They only save work, and what stops them has its own problem. |

@@ -122,7 +122,8 @@ type Host struct {
 	startedAt time.Time
 	format    formatState
 
-	workFailures workFailures // It has its own mutex.
+	workFailures     workFailures // It has its own mutex.
+	repeatedRemovals sync.Map     // The paths of repeatRemoval.
 
 	lock     io.Closer
 	journal  *journal.Store
@@ -295,6 +296,24 @@ func (h *Host) RemoveGroup(tableUUID string) error {
 			g.logger.Info("deleting the replica of a dropped table", "parts", partCount, "rows", rowCount)
 		})
 	}
+	err := h.deleteReplica(tableUUID)
+	if err != nil { // ListGroups no longer has the table, so the caller does not repeat this call.
+		h.repeatRemoval(h.getPath(tablesDirectory, tableUUID), func(context.Context) error {
+			if !h.lifecycleMutex.TryLock() { // Close holds it while it waits for this task.
+				return errors.New("another replica is starting or stopping")
+			}
+			defer h.lifecycleMutex.Unlock()
+			if h.findGroup(tableUUID) != nil { // A forced catalog has brought the table back.
+				return nil
+			}
+			return h.deleteReplica(tableUUID)
+		})
+	}
+	return err
+}
+
+// deleteReplica runs under lifecycleMutex, for a group that does not run.
+func (h *Host) deleteReplica(tableUUID string) error {
 	groupJournal, err := h.journal.GetGroup(tableUUID)
 	if err != nil {
 		return err

@@ -50,7 +50,22 @@ func (g *Backups) runOnBackup(ctx context.Context, request BackupRequest, run fu
 		return err
 	}
 	defer unlock()
-	return run(directory)
+	if err = run(directory); err == nil {
+		return nil
+	}
+	// The incomplete directory belongs to the running statement, and its links would keep the space of dropped parts.
+	incompletePath := directory.path + incompleteSuffix
+	if g.FS.RemoveAll(incompletePath) != nil {
+		g.RepeatRemoval(incompletePath, func(ctx context.Context) error {
+			unlock, err := g.locks.lock(ctx, directory.path)
+			if err != nil {
+				return err
+			}
+			defer unlock()
+			return g.FS.RemoveAll(incompletePath)
+		})
+	}
+	return err
 }
 
 func getBackupReadOptions(tableVersion uint64) part.ReadOptions {

@@ -173,7 +173,7 @@ func (d backupDirectory) storeParts(partitionID string, sourcePaths, detachedNam
 		return err
 	}
 	if err := incomplete.replaceParts("", sourcePaths, detachedNames, grownShardCount); err != nil {
-		return errors.Join(err, d.fs.RemoveAll(incomplete.path))
+		return err
 	}
 	if err := d.fs.Rename(incomplete.path, d.path); err != nil {
 		return err

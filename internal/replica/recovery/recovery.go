@@ -95,6 +95,8 @@ type Config struct {
 	ReportDelivery func(home int, err error)
 	// ReportReview is the same for the review of held files.
 	ReportReview func(err error)
+	// RepeatRemoval calls remove in the background until it has deleted the directory at path.
+	RepeatRemoval func(path string, remove func(context.Context) error)
 	// ReportFailedDefault is the field of merge.Options.
 	ReportFailedDefault func(part.FailedRow)
 	Logger              *slog.Logger

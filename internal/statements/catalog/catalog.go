@@ -80,6 +80,8 @@ type Config struct {
 	Logger          *slog.Logger // Nil means slog.Default.
 	// ApplyNodeRecords, if not nil, updates Topology for ddl.State.Nodes. It is called before each copy takes effect.
 	ApplyNodeRecords func([]membership.Record)
+	// ReportInstallation, if not nil, gets the result of each attempt to store a copy and to start its groups.
+	ReportInstallation func(error)
 	// ManualRestore leaves the repair of a damaged witness to Restore.
 	ManualRestore bool
 }

@@ -131,6 +131,9 @@ func (c *Catalog) applyEffects(local *localCopy) {
 		}
 	}
 	err := errors.Join(append(errs, persistError)...)
+	if c.config.ReportInstallation != nil {
+		c.config.ReportInstallation(err)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err != nil && c.installError == nil {
