@@ -20,8 +20,8 @@ The writer repeats it for 5 s, as during a move, so a second batch that merely o
 **Cost.** It breaks a producer that begins new streams above 0: that stalls with code 242 and a message, until it sends the setting or an admin runs `SKIP STREAM`. So does a running producer
 whose whole stream a forced restore has given up, until it resumes from `system.streams`. v0.4 lacks the setting, so the rule begins with finalization.
 
-**Left.** Nothing can tell whether an existing stream has lost its first batch, so the changelog asks to compare `first_offset`. A forced restore can still leave no gap at the start: if salvage or `--from-parts`
-returns only later batches, or if the stream has moved and its first shard loses all of its batches. Kafka views are unchanged.
+**Left.** Nothing can tell whether an existing stream has lost its first batch, so the changelog asks to compare `first_offset`. A forced restore can still leave no gap at the start of a stream that has never moved, if salvage or `--from-parts`
+returns only later batches. [LOSS-870](LOSS-870.md) has the fix for one that has. Kafka views are unchanged.
 
 **Tests.** `TestLaterBatchWaitsForFirst`, which failed on the previous build. The scenario `batch-precedes-first-batch`, in which the first batch is withdrawn after the second was reserved, and the mutation `stream-first-batch`.
 Seven tests that began a stream above 0 now declare that.

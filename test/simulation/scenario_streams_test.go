@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/insertion"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -165,7 +166,7 @@ func (s *script) readAllSnapshots() (snapshots map[int]*stream.Snapshot) {
 // bindWith tries to end the handovers with snapshots, and waits until the second shard has logged the result.
 func (s *script) bindWith(snapshots map[int]*stream.Snapshot) {
 	s.groups[1].nodes[0].commitCatalogChange(func(v *catalogVersion) *catalogVersion {
-		if change := v.state.PlanStreamBinds(tableUUID, snapshots); change != nil {
+		if change := v.state.PlanStreamBinds(tableUUID, snapshots, clusterformat.Current); change != nil {
 			return v.applyStreamChange(change)
 		}
 		return nil

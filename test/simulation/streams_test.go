@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/insertion"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -193,7 +194,7 @@ func (n *node) alterStreams(command string) {
 func (n *node) bindStreams() {
 	if local := n.disk.catalog; local != nil && stream.ListReleased(local.getDefinition().Streams) != nil {
 		n.commitAfterDelay(func(v *catalogVersion, snapshots map[int]*stream.Snapshot) *ddl.Change {
-			return v.state.PlanStreamBinds(tableUUID, snapshots)
+			return v.state.PlanStreamBinds(tableUUID, snapshots, clusterformat.Current)
 		})
 	}
 }

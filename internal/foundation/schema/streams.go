@@ -23,6 +23,8 @@ type StreamPlacement struct {
 	TargetShard    int
 	// StartTag is the StreamRange.Tag of the batch that ended at the start of the open segment, or 0.
 	StartTag uint32
+	// FirstOffset, if not nil, is the lowest offset that a shard had consumed when the stream left it. It outlives that shard's history.
+	FirstOffset *uint64 `json:",omitempty"`
 	// SkippedTo is the offset below which an operator has closed the stream to producers.
 	SkippedTo uint64
 	// Doubled holds the offsets that RESUME STREAMS has found in two shards.

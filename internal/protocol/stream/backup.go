@@ -44,6 +44,9 @@ func ListPlacementOperations(catalog schema.StreamCatalog) (operations []Operati
 			operations = append(operations, Operation{Kind: Bind, Name: name, Shard: segment.Shard, Offsets: schema.OffsetRange{From: segment.From}})
 		}
 		operations[len(operations)-1].Tag = placement.StartTag
+		if placement.FirstOffset != nil {
+			operations = append(operations, Operation{Kind: Begin, Name: name, Offsets: schema.OffsetRange{From: *placement.FirstOffset}})
+		}
 		if placement.SkippedTo != 0 {
 			operations = append(operations, Operation{Kind: Skip, Name: name, Offsets: schema.OffsetRange{To: placement.SkippedTo}})
 		}

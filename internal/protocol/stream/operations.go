@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -24,11 +25,12 @@ const (
 	Assign  OperationKind = "assign"  // Gives Offsets to Shard, which has consumed them.
 	Double  OperationKind = "double"  // Records that two shards have consumed Offsets.
 	Resume  OperationKind = "resume"  // Ends the pauses of all streams.
+	Begin   OperationKind = "begin"   // Records Offsets.From as the FirstOffset. It needs clusterformat.Version5.
 )
 
 // IsKnown reports whether this release can apply an operation of the kind.
 func (k OperationKind) IsKnown() bool {
-	return slices.Contains([]OperationKind{Release, Bind, Skip, Assign, Double, Resume}, k)
+	return slices.Contains([]OperationKind{Release, Bind, Skip, Assign, Double, Resume, Begin}, k)
 }
 
 // Operation is one change of a schema.StreamCatalog.
@@ -59,6 +61,8 @@ func Apply(catalog schema.StreamCatalog, version uint64, operations []Operation)
 			placement.Segments, placement.StartTag = placement.assignOffsets(operation.Offsets, operation.Shard), 0
 		case Double:
 			placement.Doubled = placement.Doubled.Add(operation.Offsets)
+		case Begin:
+			placement.FirstOffset = &operation.Offsets.From
 		case Resume:
 			catalog.ResumedVersion, catalog.NeedsRepair = version, false
 			continue
@@ -72,6 +76,21 @@ func Apply(catalog schema.StreamCatalog, version uint64, operations []Operation)
 type Evidence struct {
 	Table     *manifest.Table // Of any shard.
 	Snapshots map[int]*Snapshot
+	// FormatVersion is that of the cluster.
+	FormatVersion clusterformat.Version
+}
+
+// planBegin returns the operation that records the first offset of consumed, or nil if that tells nothing new about the start of the stream.
+// consumed has the offsets of the shard of the open segment, or of all shards.
+func (e Evidence) planBegin(name string, consumed schema.OffsetSet) []Operation {
+	placement := GetPlacement(e.Table.Streams, name)
+	if e.FormatVersion < clusterformat.Version5 || len(consumed) == 0 {
+		return nil
+	}
+	if placement.findSegment(consumed[0].From) > 0 || placement.FirstOffset != nil && *placement.FirstOffset <= consumed[0].From {
+		return nil
+	}
+	return []Operation{{Kind: Begin, Name: name, Offsets: schema.OffsetRange{From: consumed[0].From}}}
 }
 
 // findSnapshot returns that of shard if it has logged version of the table's generation, or nil.
@@ -140,6 +159,7 @@ func (e Evidence) PlanBinds() (operations []Operation) {
 			operations = append(operations, Operation{
 				Kind: Bind, Name: name, Shard: placement.TargetShard, Offsets: schema.OffsetRange{From: end}, Tag: snapshot.getTag(placement, name, end),
 			})
+			operations = append(operations, e.planBegin(name, snapshot.Consumed[name])...)
 		}
 	}
 	return operations
@@ -176,6 +196,9 @@ func (e Evidence) PlanResume(shardCount int) ([]Operation, error) {
 				operations = append(operations, Operation{Kind: Double, Name: name, Offsets: doubled})
 			}
 			settled = settled.Add(unsettled...)
+		}
+		if slices.ContainsFunc(misplaced, func(offsets schema.OffsetSet) bool { return len(offsets) > 0 }) {
+			operations = append(operations, e.planBegin(name, settled)...)
 		}
 	}
 	return append(operations, Operation{Kind: Resume}), nil

@@ -166,9 +166,13 @@ func GetProgress(catalog schema.StreamCatalog, name string, snapshots map[int]*S
 	return progress
 }
 
-// GetFirstOffset returns the lowest closed offset, or 0.
+// GetFirstOffset returns the lowest offset that is known to have been closed, or 0. A second segment proves that the first has had offsets.
+// If a forced restore has given up all of them, and the handover has not recorded FirstOffset, they can begin at 0.
 func (p Progress) GetFirstOffset() uint64 {
-	if len(p.Closed) == 0 {
+	if p.FirstOffset != nil && (len(p.Closed) == 0 || *p.FirstOffset < p.Closed[0].From) {
+		return *p.FirstOffset
+	}
+	if len(p.Closed) == 0 || p.FirstOffset == nil && p.findSegment(p.Closed[0].From) > 0 {
 		return 0
 	}
 	return p.Closed[0].From

@@ -8,6 +8,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
@@ -147,6 +148,38 @@ func TestTagFollowsHighestOffsetAndMove(t *testing.T) {
 	end, tag := view.FindTag("s", 20)
 	if gaps := view.ListGaps("s"); !slices.Equal(gaps, []schema.OffsetRange{{From: 20, To: Unbounded}}) || end != 20 || tag != 7 {
 		t.Errorf("the new shard has the gaps %v, and tag %d at offset %d", gaps, tag, end)
+	}
+}
+
+// The stream has had [100, 120) in shard 1 and [120, 130) in shard 2, and a forced restore of shard 1 has kept only survivingOffsets.
+func TestMovedStreamShowsLostStart(t *testing.T) {
+	for name, test := range map[string]struct {
+		formatVersion    clusterformat.Version
+		survivingOffsets schema.OffsetSet
+		expectedGap      schema.OffsetRange
+	}{
+		"all lost":                {clusterformat.Version5, nil, schema.OffsetRange{From: 100, To: 120}},
+		"first batch lost":        {clusterformat.Version5, schema.OffsetSet{{From: 110, To: 120}}, schema.OffsetRange{From: 100, To: 110}},
+		"none lost":               {clusterformat.Version5, schema.OffsetSet{{From: 100, To: 120}}, schema.OffsetRange{From: 130, To: Unbounded}},
+		"all lost, move of v0.4":  {clusterformat.Version4, nil, schema.OffsetRange{From: 0, To: 120}},
+		"none lost, move of v0.4": {clusterformat.Version4, schema.OffsetSet{{From: 100, To: 120}}, schema.OffsetRange{From: 130, To: Unbounded}},
+	} {
+		makeSnapshot := func(consumed schema.OffsetSet) *Snapshot {
+			return &Snapshot{Version: 10, Consumed: map[string]schema.OffsetSet{"s": consumed}}
+		}
+		snapshots := map[int]*Snapshot{1: makeSnapshot(schema.OffsetSet{{From: 100, To: 120}}), 2: makeSnapshot(schema.OffsetSet{{From: 120, To: 130}}), 3: {}}
+		catalog := schema.StreamCatalog{HomeShardCount: 1}
+		for _, targetShard := range []int{2, 3} {
+			catalog = Apply(catalog, 2, []Operation{{Kind: Release, Name: "s", Shard: targetShard}})
+			catalog = Apply(catalog, 3, Evidence{Table: &manifest.Table{Streams: catalog}, Snapshots: snapshots, FormatVersion: test.formatVersion}.PlanBinds())
+			snapshots[1] = makeSnapshot(test.survivingOffsets)
+			restored := Apply(schema.StreamCatalog{HomeShardCount: 1}, 1, ListPlacementOperations(catalog))
+			for _, judged := range []schema.StreamCatalog{catalog, restored} {
+				if gap := GetProgress(judged, "s", snapshots).GetNextGap(); gap != test.expectedGap {
+					t.Errorf("%s, in shard %d: next gap %s, expected %s", name, targetShard, gap, test.expectedGap)
+				}
+			}
+		}
 	}
 }
 

@@ -42,7 +42,7 @@ func (p *planner) alterStreams(table *Table, commands []sql.AlterCommand) error 
 		return err
 	}
 	var operations []stream.Operation
-	evidence := stream.Evidence{Table: table.BuildGroupTable(1), Snapshots: p.StreamSnapshots}
+	evidence := stream.Evidence{Table: table.BuildGroupTable(1), Snapshots: p.StreamSnapshots, FormatVersion: p.FormatVersion.Get()}
 	updated := table.clone()
 	for _, command := range commands {
 		planned, err := planStreamCommand(evidence, table.Definition.ShardCount, command)
@@ -86,14 +86,15 @@ func planStreamCommand(evidence stream.Evidence, shardCount int, command sql.Alt
 }
 
 // PlanStreamBinds returns the change that ends the handovers whose release snapshots show, or nil. See Request.StreamSnapshots.
-func (s *State) PlanStreamBinds(tableUUID string, snapshots map[int]*stream.Snapshot) *Change {
+func (s *State) PlanStreamBinds(tableUUID string, snapshots map[int]*stream.Snapshot, formatVersion clusterformat.Version) *Change {
 	table := s.tablesByUUID[tableUUID]
 	if table == nil {
 		return nil
 	}
-	operations := stream.Evidence{Table: table.BuildGroupTable(1), Snapshots: snapshots}.PlanBinds()
+	operations := stream.Evidence{Table: table.BuildGroupTable(1), Snapshots: snapshots, FormatVersion: formatVersion}.PlanBinds()
 	if operations == nil {
 		return nil
 	}
-	return &Change{Summary: fmt.Sprintf("(%d streams of %s have moved)", len(operations), GetName(table.Definition)), Streams: table.newStreamChange(operations)}
+	binds := slices.DeleteFunc(slices.Clone(operations), func(operation stream.Operation) bool { return operation.Kind != stream.Bind })
+	return &Change{Summary: fmt.Sprintf("(%d streams of %s have moved)", len(binds), GetName(table.Definition)), Streams: table.newStreamChange(operations)}
 }
