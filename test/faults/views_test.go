@@ -192,6 +192,8 @@ func TestInsertOfMissedArchiveIsHeld(t *testing.T) {
 	f.returnHolder(f.fork())
 	f.holder.SyncBesideHeldInserts(t, "counts")
 	f.requireCounts("[(0,2)]", "2")
+	f.requireCommand("salvage replay --all", 1, "nothing was replayed", "`lodestone salvage replay --all --reason archive`")
+	f.requireCounts("[(0,2)]", "2")
 	f.requireCommand("salvage replay --all --reason archive", 0, "Replayed: 1 insert with 1 row.")
 	f.requireCommand("salvage replay --all --reason counted --skip-views", 0, "Replayed: 1 insert with 2 rows.")
 	f.requireCounts("[(0,2),(1,2)]", "4")

@@ -110,24 +110,22 @@ func (h *Handler) runSalvage(ctx context.Context, request SalvageRequest) (*Salv
 	for _, id := range request.IDs {
 		isRequested[id] = true
 	}
-	results := make([]recovery.CommandResult, len(groups))
-	errs := wait.RunAll(salvageConcurrency, len(groups), func(index int) (err error) {
-		command := recovery.Command{
-			PeerClient: h.config.PeerClient, TableUUID: groups[index].table.UUID, Action: request.Action,
-			IsSelected: func(insert recovery.HeldInsert) bool {
-				return (request.Reason == "" || request.Reason.Includes(insert.Reason)) && (request.Token == "" || insert.BlockID == hex.EncodeToString(tokenID[:])) &&
-					(len(request.IDs) == 0 || isRequested[insert.ID])
-			},
+	command := recovery.Command{
+		PeerClient: h.config.PeerClient, Action: request.Action,
+		IsSelected: func(insert recovery.HeldInsert) bool {
+			return (request.Reason == "" || request.Reason.Includes(insert.Reason)) && (request.Token == "" || insert.BlockID == hex.EncodeToString(tokenID[:])) &&
+				(len(request.IDs) == 0 || isRequested[insert.ID])
+		},
+	}
+	if request.SkipViews && request.Action == recovery.Replay {
+		command.Action = recovery.ReplayWithoutViews
+	}
+	if command.Action == recovery.Replay {
+		if err := h.checkArchiveOrder(ctx, command, groups); err != nil {
+			return nil, err
 		}
-		if request.SkipViews && request.Action == recovery.Replay {
-			command.Action = recovery.ReplayWithoutViews
-		}
-		for _, node := range h.config.Topology.GetReplicas(groups[index].shard) {
-			command.NodeNames = append(command.NodeNames, node.Name)
-		}
-		results[index], err = command.Run(ctx)
-		return err
-	})
+	}
+	results, errs := h.runInGroups(ctx, command, groups)
 	for index, group := range groups {
 		response.Resolved, response.Held = group.appendInserts(response.Resolved, results[index].Resolved), group.appendInserts(response.Held, results[index].Held)
 		if errs[index] != nil {
@@ -139,6 +137,45 @@ func (h *Handler) runSalvage(ctx context.Context, request SalvageRequest) (*Salv
 	}
 	response.UnknownIDs = slices.DeleteFunc(request.IDs, func(id string) bool { return !isRequested[id] })
 	return response, nil
+}
+
+// runInGroups runs command in each of groups, and returns the result and the error of each.
+func (h *Handler) runInGroups(ctx context.Context, command recovery.Command, groups []heldGroup) ([]recovery.CommandResult, []error) {
+	results := make([]recovery.CommandResult, len(groups))
+	return results, wait.RunAll(salvageConcurrency, len(groups), func(index int) (err error) {
+		command := command
+		command.TableUUID = groups[index].table.UUID
+		for _, node := range h.config.Topology.GetReplicas(groups[index].shard) {
+			command.NodeNames = append(command.NodeNames, node.Name)
+		}
+		results[index], err = command.Run(ctx)
+		return err
+	})
+}
+
+// checkArchiveOrder refuses a replay that selects both an archive of a view and inserts that it can contain, because the view would have their rows twice.
+func (h *Handler) checkArchiveOrder(ctx context.Context, command recovery.Command, groups []heldGroup) error {
+	groups = slices.DeleteFunc(slices.Clone(groups), func(group heldGroup) bool { return len(group.table.Rollups) == 0 })
+	command.Action = recovery.List
+	results, _ := h.runInGroups(ctx, command, groups) // The replay reports each replica that does not answer.
+	isArchive := func(insert recovery.HeldInsert) bool { return slices.Contains(insert.Reason.Split(), replay.Archive) }
+	isCounted := func(insert recovery.HeldInsert) bool { return slices.Contains(insert.Reason.Split(), replay.Counted) }
+	targetsWithArchive := map[string]*schema.Table{}
+	for index, group := range groups {
+		if slices.ContainsFunc(results[index].Held, isArchive) {
+			targetsWithArchive[group.table.UUID] = group.table
+		}
+	}
+	for index, group := range groups {
+		for _, rollup := range group.table.Rollups {
+			if target := targetsWithArchive[rollup.TargetUUID]; target != nil && slices.ContainsFunc(results[index].Held, isCounted) {
+				return errcode.New(errcode.BadArguments, "nothing was replayed, because the inserts into %s that are held as `archive` can have the rows of those into %s that are "+
+					"held as `counted`, so the view would count them twice. If the target lacks those rows, run `lodestone salvage replay --all --reason archive`. "+
+					"Then replay the others, with --skip-views if the target has their rows", target.GetQualifiedName(), group.table.GetQualifiedName())
+			}
+		}
+	}
+	return nil
 }
 
 // heldGroup is a group of which a replica has held files.
