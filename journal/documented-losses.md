@@ -32,7 +32,7 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [WRONG-203](bugs/WRONG-203.md) | A retry that overtakes its queued copy after `ADD COLUMN` stores other values. | **Fixed** | `TestRetryDoesNotOvertakeQueuedCopy` |
 | [WRONG-204](bugs/WRONG-204.md) | `RESTORE` revives deleted rows if the newest records of deletes are lost and the table is gone. | **Fixed** for lost records. To a cluster that never had the table, an older copy of the whole destination is indistinguishable from a current one. | `TestDeleteRecordsOfThreeClusters/ends` |
 | [WRONG-205](bugs/WRONG-205.md) | A `DELETE` silently keeps a row for which its condition fails. | **Fixed:** the statement is refused, or the row is reported. | `TestUncheckedRowsAreKeptAndReported` |
-| [WRONG-206](bugs/WRONG-206.md) | After `--assume-lost`, and beside held inserts, results lack saved rows without a mark. | **Fixed** by a mark or a refusal, except for the pending files of a replica that is down across an election. | `TestAssumedLostReplicaReturnsItsRowsOnce`, `TestHeldInsertRefusesStatementsThatNeedEverySavedRow` |
+| [WRONG-206](bugs/WRONG-206.md) | After `--assume-lost`, and beside held inserts, results lack saved rows without a mark. | **Fixed** by a mark or a refusal. Across an election that needs cluster format version 5. | `TestElectionKeepsPendingSalvage`, `TestAssumedLostReplicaReturnsItsRowsOnce`, `TestHeldInsertRefusesStatementsThatNeedEverySavedRow` |
 | [WRONG-207](bugs/WRONG-207.md) | An old disk replays an insert that the operator has discarded. | **Partly.** Salvage does not wait for the record of a replica that is assumed lost. | `TestOldDiskWaitsForOnlyRecordOfDiscard`, `TestDiscardOutlivesDisksThatHaveRunIt` |
 | WRONG-208 | `2027030410`, meant as `YYYYMMDDhh`, is stored as a time in 2034. | **[Indistinguishable](ambiguous-input.md)** from a Unix time, by its value | None |
 | [WRONG-42](bugs/WRONG-42.md), [WRONG-51](bugs/WRONG-51.md) | clickhouse-connect returns a cut result as whole or as empty. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** for the server: only the driver sees the cut. | `TestOnlyLastChunkEndsBetweenBlocks` for a cut without a proxy |

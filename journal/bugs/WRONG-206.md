@@ -33,10 +33,23 @@ With the refusal, two runs of that seed had no violation, but their timing gave 
 **Cost.** Two fields in a reply and one in a report. A shard that has never been forced runs no new check, and `SYSTEM SYNC REPLICA` makes two more confirmations only in one that has.
 In such a shard, a held file from before the loss stops those statements until an operator decides. Later ones did too ([HANG-691](HANG-691.md)). A discard needs all three replicas.
 
-**Left.** The pending files of a replica are known only from its reports. If it is down across an election, results lack the rows that only it has, and have no mark.
-`TestExpectedFailureElectionForgetsPendingSalvage` shows that. A fix has to log whether each replica has finished its salvage. Without an election, [WRONG-690](WRONG-690.md) had the same effect.
-A read with `read_scope = 'replica'` does not notice held inserts in the queue of another shard. `BACKUP` and `FREEZE` omit held inserts, as their documents say.
+**Across an election.** The pending files of a replica were known only from its reports, so a new leader forgot those of one that was down. [WRONG-690](WRONG-690.md) had the same effect without an election.
+So had a returning replica that stopped after it had journaled the loss, and before it had applied it: it counted as rejoined, and had reported no file yet. That was found by reading.
 
-**Tests.** `TestHeldInsertRefusesStatementsThatNeedEverySavedRow` and `TestSequentialReadWaitsForSalvageOfOtherReplica`, which failed on the previous build,
+The leader now logs which replicas have finished their salvage since the last loss, and which have reported files (`manifest.SalvageProgress`). Results are marked until all three have finished.
+The logged files of a replica that is down refuse sequential reads, as its last report does.
+
+| Option | Result |
+| --- | --- |
+| Hold back the logged `Progress` of such a replica | No new field, but merges and the lists of discards rely on that value. |
+| Log only the replicas with files | The entry that shows a replica as rejoined can precede that one. |
+| Log both sets on the leader's timer | Built first. A crash of all three just after `SYSTEM SYNC REPLICA` had returned revived the refusals, which the new test showed. |
+| Log both sets at once, and end the refusals only when that entry is applied | Chosen |
+
+It costs a few entries for each returning replica, and only in a shard that has given up rows. Before finalization a new leader still forgets the files.
+
+**Left.** A read with `read_scope = 'replica'` does not notice held inserts in the queue of another shard. `BACKUP` and `FREEZE` omit held inserts, as their documents say.
+
+**Tests.** `TestElectionKeepsPendingSalvage`, `TestReplicaThatHasOnlyJournaledLossKeepsMark`, `TestHeldInsertRefusesStatementsThatNeedEverySavedRow` and `TestSequentialReadWaitsForSalvageOfOtherReplica`, which failed on the previous build,
 `TestReadsWaitForRowsThatFromPartsHasHandedToSalvage`, `TestArchiveDoesNotWaitForHeldInsert`, `TestAssumedLostReplicaReturnsItsRowsOnce` and `TestOldDiskDoesNotUndoDiscard`.
 The rules of the history check are unchanged. Its operator, and the tests that inspect a table beside held inserts, now accept the refusal of `SYSTEM SYNC REPLICA`, and then read without the setting.

@@ -126,8 +126,8 @@ func TestSequentialReadWaitsForSalvageOfOtherReplica(t *testing.T) {
 	f.requireContent(reader, f.query(reader, contentQuery+replicaScope))
 }
 
-// It would be correct that the results are marked or refused, as before the election. See journal/bugs/WRONG-206.md.
-func TestExpectedFailureElectionForgetsPendingSalvage(t *testing.T) {
+// The results are marked or refused, as before the election.
+func TestElectionKeepsPendingSalvage(t *testing.T) {
 	t.Parallel()
 	f, exclusive, obstaclePath := startWithBlockedSalvage(t)
 	holder, reader := f.Nodes[0], f.Nodes[2]
@@ -138,13 +138,20 @@ func TestExpectedFailureElectionForgetsPendingSalvage(t *testing.T) {
 	require.NoError(t, os.Remove(obstaclePath))
 	f.startNodes(f.Nodes[1:]...)
 	f.insertBatches(reader, 1)
+	f.requireCount(reader, "", len(f.expected)/partitionCount, true)
+	requireRefusal(t, reader, countQuery+sequentialSetting, errcode.AllReplicasAreStale, pendingAdvice)
+	f.startNodes(holder)
+	f.setExpected(exclusive, true)
+	f.verifyReplicas()
+
+	// A finished salvage outlives an election too.
+	killNodes(f.Nodes...)
+	f.startNodes(f.Nodes[1:]...)
+	f.insertBatches(reader, 1)
 	f.verifyReplicas()
 	for _, settings := range []string{"", sequentialSetting} {
 		f.requireCount(reader, settings, len(f.expected)/partitionCount, false)
 	}
-	f.startNodes(holder)
-	f.setExpected(exclusive, true)
-	f.verifyReplicas()
 }
 
 // The peers cannot store the copies of the held files, and the only replica that has them stops.

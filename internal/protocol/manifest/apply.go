@@ -16,6 +16,9 @@ func (m *Manifest) Apply(entry *Entry) (changedPartitions []string) {
 		m.TicketFloor, m.ClosedTickets = 0, nil
 	}
 	m.Head, m.Progress = entry.Head(), entry.Progress
+	if entry.Salvage != nil {
+		m.Salvage = *entry.Salvage
+	}
 	m.applyTicketLimits(entry)
 	m.advanceInsertClock(entry)
 	changedPartitions = m.applyVersion1(entry.version1)

@@ -27,6 +27,9 @@ type Entry struct {
 	// Counted adds only records to the block ID index.
 	Counted []CountedInsert `cbor:"110,keyasint,omitempty"`
 
+	// Salvage replaces Summary.Salvage. It needs cluster format version 5.
+	Salvage *SalvageProgress `cbor:"140,keyasint,omitempty"`
+
 	// Expire states that no ticket of this epoch with a lower sequence will be logged after this entry.
 	Expire uint64 `cbor:"11,keyasint,omitempty"`
 	// ClosedTickets extends Expire.

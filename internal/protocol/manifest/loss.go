@@ -52,3 +52,24 @@ func (m *Manifest) ListRejoinedReplicas(progress [topology.ReplicaCount]Progress
 	}
 	return rejoined
 }
+
+// FollowsLoss reports whether position is that of the last loss of the history, or a later one of the same history.
+func (m *Manifest) FollowsLoss(position Position) bool {
+	return position.Index >= m.GetLossIndex() && position.Epoch >= max(m.ForcedIn, m.RebuiltIn) && !m.Excludes(position)
+}
+
+// SalvageProgress is what a leader knows about the files from before the last loss. A later leader needs it for a replica that is down.
+// A replica in neither set has not applied that loss, so it can have any such file.
+type SalvageProgress struct {
+	Position Position   `cbor:"1,keyasint"`           // What the leader had applied.
+	Finished ReplicaSet `cbor:"2,keyasint,omitempty"` // They have no such file that the other replicas lack.
+	Pending  ReplicaSet `cbor:"3,keyasint,omitempty"` // They have reported such a file.
+}
+
+// GetSalvageProgress returns the logged SalvageProgress, or zero if it precedes the last loss.
+func (m *Manifest) GetSalvageProgress() SalvageProgress {
+	if !m.FollowsLoss(m.Salvage.Position) {
+		return SalvageProgress{}
+	}
+	return m.Salvage
+}

@@ -142,6 +142,8 @@ type Summary struct {
 	IndexedAt uint64 `cbor:"110,keyasint,omitempty"`
 	// ClosedTickets is the last one in the epoch of Head, until TicketFloor has passed it.
 	ClosedTickets *ClosedTickets `cbor:"130,keyasint,omitempty"`
+	// Salvage is the last one that was logged. See GetSalvageProgress.
+	Salvage SalvageProgress `cbor:"140,keyasint,omitzero"`
 	// Deliveries has the last of each shard. It is replaced, not modified.
 	Deliveries []Delivery `cbor:"80,keyasint,omitempty"`
 }

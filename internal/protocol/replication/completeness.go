@@ -1,6 +1,9 @@
 package replication
 
-import "lodestone.example/lodestone.git/internal/protocol/manifest"
+import (
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
 
 // This file decides whether the confirmed position of a Read has every saved row. Only a history with manifest.Manifest.HasLoss can lack one.
 
@@ -15,8 +18,9 @@ const (
 )
 
 // addCompleteness runs on a leader, and adds the present state to the fields MayLackRows, Salvage and LacksRebuiltRows of reply.
-// The last report of an unresponsive replica counts, because its pending files can be the only copies. A replica that has not reported
-// since the loss causes only MayLackRows, because an operator has given up its rows. Files from after the last loss do not count.
+// The last report of an unresponsive replica counts, because its pending files can be the only copies. The log has it for one that has not reported
+// to this leader. A replica that has not applied the loss causes only MayLackRows while it is down, because an operator has given up its rows.
+// Files from after the last loss do not count.
 func (g *Group) addCompleteness(reply *Reply) {
 	state := g.manifest
 	if !state.HasLoss() {
@@ -28,11 +32,17 @@ func (g *Group) addCompleteness(reply *Reply) {
 		reply.Salvage = max(reply.Salvage, stage)
 		reply.LacksRebuiltRows = reply.LacksRebuiltRows || mayHaveVoidedAll && minEpoch < state.RebuiltIn
 	}
+	progress, logged := g.getSalvageProgress(), state.GetSalvageProgress()
 	for replica := range g.leadership.followers {
-		report, isResponsive := g.leadership.followers[replica].report, g.isResponsive(replica)
-		if replica == g.config.Replica {
-			g.salvage.addToReport(&report, state)
+		report, hasReport := g.getSalvageReport(replica)
+		switch {
+		case !logged.Pending.Has(replica):
+		case !hasReport:
+			addFiles(PendingSalvage, 0)
+		case !progress.Pending.Has(replica): // Until the log has the end of its salvage, an election could revive the refusals.
+			reply.Salvage = PendingSalvage
 		}
+		isResponsive := g.isResponsive(replica)
 		if report.SalvageCount > 0 && !report.IsSalvageAfterLoss {
 			addFiles(PendingSalvage, report.MinSalvageEpoch)
 		}
@@ -49,20 +59,73 @@ func (g *Group) addCompleteness(reply *Reply) {
 		}
 	}
 	hasAbsentReplica := state.ListRejoinedReplicas(g.leadership.getProgress()) != manifest.AllReplicas
-	reply.MayLackRows = reply.MayLackRows || reply.Salvage != NoSalvage || hasAbsentReplica
+	reply.MayLackRows = reply.MayLackRows || reply.Salvage != NoSalvage || hasAbsentReplica || progress.Finished != manifest.AllReplicas
+}
+
+// getSalvageReport runs on a leader, and returns the last report of replica in this epoch. That of the leader has its present files.
+func (g *Group) getSalvageReport(replica int) (report Report, hasReport bool) {
+	follower := &g.leadership.followers[replica]
+	if report = follower.report; replica == g.config.Replica {
+		g.salvage.addToReport(&report, g.manifest)
+	}
+	return report, follower.hasReport
+}
+
+// getSalvageProgress runs on a leader, and updates the logged progress with the reports of this epoch.
+func (g *Group) getSalvageProgress() manifest.SalvageProgress {
+	logged := g.manifest.GetSalvageProgress()
+	if g.config.FormatVersion.Get() < clusterformat.Version5 { // No leader has logged any.
+		logged.Finished = manifest.AllReplicas
+	}
+	progress := manifest.SalvageProgress{Position: g.manifest.Head.Position}
+	for replica := range g.leadership.followers {
+		isFinished, isPending := logged.Finished.Has(replica), logged.Pending.Has(replica)
+		if report, hasReport := g.getSalvageReport(replica); hasReport {
+			isPending = report.SalvageCount > 0 && !report.IsSalvageAfterLoss || report.HasHeldFiles && !g.leadership.followers[replica].hasHeldCopies
+			isFinished = !isPending && g.manifest.FollowsLoss(report.Applied)
+		}
+		if isFinished {
+			progress.Finished = progress.Finished.With(replica)
+		}
+		if isPending {
+			progress.Pending = progress.Pending.With(replica)
+		}
+	}
+	return progress
+}
+
+// logSalvageProgress writes an entry if the reports differ from the logged progress.
+func (g *Group) logSalvageProgress() {
+	l, state := g.leadership, g.manifest
+	if !state.HasLoss() || state.IsUncertain || l.salvageIndex > state.Index() || g.config.FormatVersion.Get() < clusterformat.Version5 {
+		return
+	}
+	if l.handover != nil || !l.isServing() || g.isRegistryUnreachable() {
+		return
+	}
+	if progress, logged := g.getSalvageProgress(), state.GetSalvageProgress(); progress.Finished != logged.Finished || progress.Pending != logged.Pending {
+		g.propose(&manifest.Entry{Salvage: &progress}, waiter{})
+		l.salvageIndex = l.proposals.tip.Position.Index
+	}
 }
 
 // recordHeldCopies runs on a leader after each report, and updates followerProgress.hasHeldCopies.
 func (g *Group) recordHeldCopies() {
 	followers := &g.leadership.followers
+	hasHeldFiles := func(replica int) bool {
+		if replica == g.config.Replica {
+			return g.HoldsLostRows()
+		}
+		return followers[replica].report.HasHeldFiles
+	}
 	for replica := range followers {
 		follower := &followers[replica]
-		if !follower.report.HasHeldFiles {
+		if !hasHeldFiles(replica) {
 			follower.hasHeldCopies = false
 			continue
 		}
 		for peer := range followers {
-			if peer != replica && followers[peer].report.HasHeldFiles && g.isResponsive(peer) || g.HoldsLostRows() {
+			if peer != replica && hasHeldFiles(peer) && (peer == g.config.Replica || g.isResponsive(peer)) {
 				follower.hasHeldCopies = true
 			}
 		}

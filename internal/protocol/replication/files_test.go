@@ -3,6 +3,7 @@ package replication
 import (
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
@@ -51,5 +52,22 @@ func TestExpectedFailureSnapshotRemovesProofThatInsertWasNotSaved(t *testing.T) 
 	g.log = entryLog{base: g.log.entries[1].Head()}
 	if !g.MayHaveCommitted(ticket) {
 		t.Error("MayHaveCommitted is false after the snapshot, expected the true of the known issue")
+	}
+}
+
+// Replica 2 was assumed lost at index 10. It has returned, journaled that entry, and stopped.
+func TestReplicaThatHasOnlyJournaledLossKeepsMark(t *testing.T) {
+	head := manifest.Position{Epoch: 2, Index: 12}
+	for applied, expected := range map[manifest.Position]bool{{Epoch: 1, Index: 9}: true, head: false} {
+		g := New(Config{FormatVersion: func() clusterformat.Version { return clusterformat.Current }}, Disk{}, Clock{})
+		g.manifest.Head.Position, g.manifest.ForcedIn, g.manifest.Epochs = head, 2, []manifest.Position{{Epoch: 1, Index: 1}, {Epoch: 2, Index: 10}}
+		g.leadership = &leadership{}
+		for replica, position := range []manifest.Position{head, head, applied} {
+			g.leadership.followers[replica].recordReport(&Report{Process: 1, Match: head.Index, Applied: position}, 0)
+		}
+		var reply Reply
+		if g.addCompleteness(&reply); reply.MayLackRows != expected || reply.Salvage != NoSalvage {
+			t.Errorf("applied %s: MayLackRows %t and stage %d, expected %t and no salvage", applied, reply.MayLackRows, reply.Salvage, expected)
+		}
 	}
 }

@@ -50,6 +50,7 @@ type leadership struct {
 	throughput      insertqueue.Throughput
 	inSyncSince     time.Duration // Of the preferred leader.
 	leastImpairedAt time.Duration // When no less impaired successor existed last.
+	salvageIndex    uint64        // Of the last proposed entry with a manifest.SalvageProgress.
 }
 
 // handover is a planned end of the epoch.
@@ -173,6 +174,7 @@ func (g *Group) flushLeader() {
 		g.reconcile()
 		g.updateOwnProgress()
 	}
+	g.logSalvageProgress()
 	g.replyToWaiters()
 	g.replyToReads()
 	if h := l.handover; h != nil && (l.proposals.isIdle() && l.commitIndex == g.log.getLastIndex() || g.clock.Elapsed >= h.deadline) {
