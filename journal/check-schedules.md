@@ -63,7 +63,7 @@ After a growth from 1 to 2 was given up, one from 1 to 3 gave some tokens of sha
 | **After a forced generation, record one growth for each added shard** | Chosen. The homes then include each shard that the jump hash selects for any count. It costs about ln(new count / old count) lookups for a token, in those tables only. |
 
 `TestAbandonedGrowthKeepsAndReportsRows` fails without it for 3 shards. The simulator never gives up a growth.
-By reading only: if a wrong clock numbers the abandoned generation above the present one, the returning shard has a version above its new start, and would not void its parts.
+By reading only: if a wrong clock numbers the abandoned generation above the present one, the returning shard has a version above its new start, and would not void its parts. [That is fixed](bugs/LEAD-203.md).
 
 [Guarantees](../docs/guarantees.md#known-limits) states the two cases that stay: `--keep-unproven` with a moved token, and a retry that overtakes its queued copy after `ADD COLUMN`.
 

@@ -12,7 +12,7 @@ on four cores of a loaded machine. Power loss, TLS and a real Kafka broker were 
 | A token with other values was stored by one view of a `Null` table, while another refused it. | Fixed in 174abd8d |
 | After `--from-parts --keep-unproven`, the repeat of a partial stream batch is acknowledged and writes nothing. | [Fixed](partial-batches.md) |
 | Salvage lists a staged insert that lacks partitions as `unlogged`, not `incomplete`. Its replay publishes part of it, and by the same rule would consume a stream's range. | [Fixed](partial-batches.md); seed 2702112 |
-| A view counted 20 inserts twice. After two forks, an operator had replayed them as `reappeared` into a source whose TTL covers them. Probably they were archived twice. | Open at 13727c02; seed 2702113 |
+| A view counted 20 inserts twice. After two forks, an operator had replayed them as `reappeared` into a source whose TTL covers them. Probably they were archived twice. | Open at 13727c02; seed 2702113. [Closed since](bugs/LEAD-200.md). |
 
 ## Histories
 

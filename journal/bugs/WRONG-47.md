@@ -9,6 +9,6 @@ changed again. Salvage then returned a row that the first TTL had dropped.
 
 **Cost.** Memory for every record of a table, each with at most 1,000 ranges and epochs.
 
-**Limit.** From reading the code: a forced restore repeats only the drops of the newest record. A second one that adopts the abandoned branch can still return its expired rows.
+**Limit.** From reading the code: a forced restore repeats only the drops of the newest record. A second one that adopts the abandoned branch could still return its expired rows. [That is closed](LEAD-204.md).
 
 **Test.** `TestSalvageOmitsExpiredRowsAfterSecondTTLChange` fails without the fix.

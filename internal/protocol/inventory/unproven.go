@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"cmp"
+	"encoding/json"
 	"math"
 	"slices"
 
@@ -60,7 +61,7 @@ func ListUnprovenAfterDDL(state *manifest.Manifest, table *manifest.Table, mayLa
 // ListPartsOfAbandonedGrowth returns the parts of state if its shard was added by DDL that an operator has given up, and table adds it
 // again. The former homes have taken its tokens meanwhile, so only salvage may return those rows.
 func ListPartsOfAbandonedGrowth(state *manifest.Manifest, table *manifest.Table) (losses []Loss) {
-	if state.Version >= table.StartVersion || state.NeedsInspection() {
+	if !precedesStartOfShard(state, table) || state.NeedsInspection() {
 		return nil
 	}
 	for _, part := range listUnproven(state, func(MissingPart) manifest.Doubt { return manifest.MayBeInOtherHome }) {
@@ -69,13 +70,25 @@ func ListPartsOfAbandonedGrowth(state *manifest.Manifest, table *manifest.Table)
 	return losses
 }
 
+// precedesStartOfShard reports whether history has not logged the DDL with which table adds its shard. After a wrong clock, the versions
+// of a generation that was given up can be above table.StartVersion, so only the logged definition tells.
+func precedesStartOfShard(history *manifest.Manifest, table *manifest.Table) bool {
+	if table.StartVersion == 0 || history.Version < table.StartVersion || !history.HasForeignGeneration(table) {
+		return history.Version < table.StartVersion
+	}
+	var logged schema.Table
+	return json.Unmarshal(history.Definition, &logged) != nil || // Salvage keeps the rows in either case.
+		!slices.ContainsFunc(logged.Growths, func(growth schema.Growth) bool { return growth.Version == table.StartVersion })
+}
+
 // ListUnproven returns the parts of state, a history from part files, whose fate their records and table do not determine.
 func (i *Inspection) ListUnproven(state *manifest.Manifest, table *manifest.Table) []UnprovenPart {
 	doubts, needsSalvage := map[manifest.Range]manifest.Doubt{}, map[manifest.Range]bool{}
 	for index, file := range i.Files {
 		part := findExpectedRange(state, file.GetRange())
 		doubts[part] = cmp.Or(doubts[part], table.FindPartDoubt(file.GetRange(), file.Epoch, i.Versions[index]), i.Doubts[part])
-		if (state.LacksRecordedLoss(table) || i.Versions[index] < table.StartVersion) && !manifest.IsQueuePartition(file.Partition) {
+		mayPrecedeStart := i.Versions[index] < table.StartVersion || table.StartVersion != 0 && table.IsForeignVersion(i.Versions[index])
+		if (state.LacksRecordedLoss(table) || mayPrecedeStart) && !manifest.IsQueuePartition(file.Partition) {
 			doubts[part], needsSalvage[part] = cmp.Or(doubts[part], manifest.MayBeInOtherHome), true
 		}
 	}
