@@ -40,7 +40,9 @@ func (c *Catalog) AlterStreams(ctx context.Context, table *schema.Table, command
 
 // BindStreams ends the handovers of a table whose release snapshots show.
 func (c *Catalog) BindStreams(ctx context.Context, tableUUID string, snapshots map[int]*stream.Snapshot) error {
-	plan := func(state *ddl.State) *ddl.Change { return state.PlanStreamBinds(tableUUID, snapshots, c.config.FormatVersion.Get()) }
+	plan := func(state *ddl.State) *ddl.Change {
+		return state.PlanStreamBinds(tableUUID, snapshots, c.config.FormatVersion.Get())
+	}
 	if plan(c.GetState()) == nil {
 		return nil
 	}
