@@ -99,6 +99,7 @@ Real processes, two shards, on a shared machine with a load average of up to 170
 | `DELETE`, syncs of 50 ms | 0.99 | 1.68 | 2.13 |
 | `CREATE`, all processes and 12 busy loops on one core, without started shards in other entries | 2.00 | 2.10 | 2.13 |
 | `DELETE`, the same | 3.02 | 3.58 | 3.72 |
+| `CREATE` on that core, with started shards in other entries | 1.62 | 2.92 | 3.23 |
 
 | Option | Outcome |
 | --- | --- |

@@ -12,4 +12,5 @@ The scenario `migration` accepted the older copy whenever the holder of the newe
 | The migration takes the newest copy. | Off if its holder restarted after 10 s | Off only if the proposer had run for 10 s, and its last request for the holder's report found that node down. That is [the documented rule](../../docs/catalog.md#migration). |
 
 **Tests.** `TestSimulatedSchedules` and `TestScenarios/migration`. If a node with a forced generation removes the tables that its copy lacks, 4 of the 100 default schedules fail.
+Without `PossiblyStartedShards` none of them fails, so they do not reach the second check after a forced generation.
 The scenario passed 600 seeds. With a tenth of `migrationTimeout` it fails for 2 of 60.
