@@ -81,6 +81,16 @@ func (j *journalImage) contains(position manifest.Position) bool {
 	return j.exists && j.load().Snapshot.Contains(position)
 }
 
+func (j *journalImage) getLastPosition() manifest.Position {
+	switch {
+	case len(j.entries) > 0:
+		return j.entries[len(j.entries)-1].Position
+	case j.exists:
+		return j.load().Snapshot.Head.Position
+	}
+	return manifest.Position{}
+}
+
 // rename is a change of the parts directory that has not been synced. An empty target is a removal.
 type rename struct {
 	source, target string

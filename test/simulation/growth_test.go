@@ -25,13 +25,6 @@ const (
 // tokens are the inserts that name no shard in a table that grows. The inserts of a group then name that group.
 type tokens struct {
 	inserts []*insert
-	// absences has the histories in which a home has confirmed that it lacks a token.
-	absences map[tokenHome][]*history
-}
-
-type tokenHome struct {
-	blockID schema.BlockID
-	shard   int
 }
 
 func (w *world) startGrowth() {
@@ -131,7 +124,6 @@ func (w *world) lookUpFormerHomes(i *insert, tableVersion uint64, shards []int, 
 				finish(false)
 				return
 			}
-			g.recordAbsence(i.getBlock().ID, absent.reservedAt)
 			w.lookUpFormerHomes(i, tableVersion, shards[1:], finish, continueInsert)
 		})
 	})
@@ -146,11 +138,6 @@ func (w *world) lookUpFormerHomes(i *insert, tableVersion uint64, shards []int, 
 		}
 	}
 	run.startAttempt()
-}
-
-func (g *group) recordAbsence(blockID schema.BlockID, h *history) {
-	home := tokenHome{blockID, g.shard}
-	g.tokens.absences[home] = append(g.tokens.absences[home], h)
 }
 
 // checkOtherHomes is the insertRun.approve of an operator's replay. It refuses the batch once for each block that another home has.
@@ -195,9 +182,6 @@ func (g *group) lookUpReplayedBlock(block manifest.Block, tableVersion uint64, f
 	run.finish = func(reply replication.Reply) {
 		isAnswered := reply.Outcome == replication.Done
 		hasRows := isAnswered && answered.reservation.Verdicts[0].Kind != manifest.NewBlock
-		if isAnswered && !hasRows {
-			g.recordAbsence(block.ID, answered.reservedAt)
-		}
 		finish(isAnswered, hasRows)
 	}
 	run.startAttempt()
@@ -271,26 +255,12 @@ func (w *world) checkTokens(subject string, histories map[int]*history) {
 			if s.key.number < firstTokenNumber {
 				continue
 			}
-			if former := shards[s.key]; former != 0 && !w.groups[former-1].hasRevisedAnswer(s.block.ID, histories[former]) && !w.groups[shard-1].hasRevisedAnswer(s.block.ID, histories[shard]) {
+			if former := shards[s.key]; former != 0 {
 				w.fail("%s counts %s in shards %d and %d", subject, s.key, former, shard)
 			}
 			shards[s.key] = shard
 		}
 	}
-}
-
-// hasRevisedAnswer reports whether g has said that it lacks a token on another branch than h, or after a void since h. Only a forced
-// restore causes that, and only a stale read may see it: h is abandoned, precedes that restore, or still has its unproven parts.
-func (g *group) hasRevisedAnswer(blockID schema.BlockID, h *history) bool {
-	return (!g.oracle.final.contains(h) || h.model.isUncertain || h.isBeforeLoss(g.oracle.final)) &&
-		slices.ContainsFunc(g.tokens.absences[tokenHome{blockID, g.shard}], func(absence *history) bool {
-			return !h.contains(absence) && (!absence.contains(h) || len(absence.model.voided) > len(h.model.voided))
-		})
-}
-
-// isBeforeLoss reports whether final, which contains h, has had a forced restore or a void since.
-func (h *history) isBeforeLoss(final *history) bool {
-	return final.model.forcedIndex > h.getIndex() || len(final.model.voided) > len(h.model.voided)
 }
 
 // recordLoss plays the timer of a leader's node.

@@ -20,13 +20,16 @@ type history struct {
 	model         *model // Nil until a replica has applied the entry.
 	// registryHistory is set in the first entry after --from-parts. It is the log of the valid registry that the candidate read, or nil.
 	registryHistory *history
-	// hasTwoOldDisks marks an epoch start of all three replicas, of which two report from disks that are not intact.
+	// hasTwoOldDisks marks an epoch start of all three replicas, of which two report from old copies of their disks, and none from an empty one.
 	hasTwoOldDisks bool
 }
 
 func (h *history) String() string { return h.head.Position.String() }
 
 func (h *history) getIndex() uint64 { return h.head.Position.Index }
+
+// isDerivedFromParts reports whether h is a root that --from-parts has derived from part files.
+func (h *history) isDerivedFromParts() bool { return h.entry == nil && h.getIndex() > 0 }
 
 func (h *history) isLaterThan(other *history) bool {
 	return h.head.Position.Compare(other.head.Position) > 0
@@ -48,7 +51,8 @@ func (h *history) maySupersede(other *history) bool {
 }
 
 // mayReplaceEmptyFork reports whether h has left the branch of fork by an epoch start that is forced or hasTwoOldDisks, and lacks nothing
-// of fork but epoch starts, the first of which was forced. fork has then neither taken an insert nor confirmed a read.
+// of fork but epoch starts, the first of which was forced. fork has then neither taken an insert nor confirmed a read. The second case models
+// step 3 of "Evidence" in docs/protocol.md: a registry that has only epoch starts after the journals can count as wiped.
 func (h *history) mayReplaceEmptyFork(fork *history) bool {
 	isForced := func(start *history) bool {
 		return start.entry != nil && start.entry.EpochStart != nil && start.entry.EpochStart.AssumedLost != 0

@@ -10,6 +10,8 @@ type catalogLoss struct {
 	statements []statement // They were committed, and a group may or may not have logged them.
 	// The table versions in (firstVersion, lastVersion] exist on an abandoned branch. Both are 0 until a generation is forced.
 	firstVersion, lastVersion uint64
+	// hasReplacedGeneration says that the catalog has forked into two branches that each have a forced generation.
+	hasReplacedGeneration bool
 }
 
 func (l *catalogLoss) isAmbiguous(version uint64) bool {
@@ -38,6 +40,9 @@ func (w *world) observeCommitted(v *catalogVersion) {
 			w.fail("the catalog has forked after entry %s without a forced generation", shared)
 		}
 		w.recordCoverage("catalog fork")
+		if min(v.history.GetHead().Generation, c.committed.history.GetHead().Generation) > shared.Generation {
+			c.loss.hasReplacedGeneration = true
+		}
 		if v.history.GetHead().Generation == c.committed.history.GetHead().Generation { // Either branch can prevail.
 			c.loss.add(v.findSharedPrefix(c.committed), c.committed)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/insertion"
@@ -207,28 +208,22 @@ func (o *oracle) checkBatchResult(i *insert, result insertion.Result, a *attempt
 	}
 }
 
-// isResent reports whether a fork has lost the batch of saved, and other batches have brought each of its records. If SKIP STREAM
-// has closed an offset to them, or a drop that spares saved has removed their record, salvage must have held saved for the operator.
+// isResent reports whether a fork has lost the batch of saved, and each of its records counts once in another batch. It models these rows of "Recovery" in
+// docs/streams.md: a producer sends lost offsets again, and salvage then sets the first batch aside as superseded, or holds it for the operator.
+// An offset that is merely consumed or skipped excuses nothing.
 func (o *oracle) isResent(saved *share) bool {
-	offsets := saved.block.Stream
+	offsets, row := saved.block.Stream, o.getRow(saved.key)
 	if offsets.IsZero() || !o.hasForked && o.rebuiltEpoch == 0 || o.nodes[0].applied.model.consumers[offsetKey{offsets.Name, offsets.From}] == offsets.OffsetRange {
 		return false
 	}
-	isReported := o.getRow(saved.key).isHeldForOffsets || o.isDestroyed(saved)
 	for _, key := range listOffsets(offsets) {
-		isStored := key.offset < o.catalog.getSkippedOffset(key.name) && (isReported || o.hasDestroyedReplacement(saved, key))
+		isClosed, isReplaced := key.offset < o.catalog.getSkippedOffset(key.name), false
 		for _, g := range o.groups {
-			m := g.nodes[0].applied.model
-			// checkStreams allows an unrecorded offset only after a drop or SKIP STREAM.
-			isDropped := m.unrecorded[key] != nil || slices.ContainsFunc(m.removed, func(s loggedShare) bool {
-				// A record that was dropped before saved is no replacement: the offset had counted once, and saved has repeated it on another branch.
-				wasDropped, _ := o.catalog.committed.getRowState(s.share, saved.version)
-				isRepeat := wasDropped && o.getRow(saved.key).supersededAt != 0
-				return s.partition == saved.partition && slices.Contains(listOffsets(s.block.Stream), key) && o.isDropped(s.share) && !isRepeat
-			})
-			isStored = isStored || m.consumers[key] != schema.OffsetRange{} && (!isDropped || isReported)
+			_, isConsumed := g.nodes[0].applied.model.consumers[key]
+			isClosed, isReplaced = isClosed || isConsumed, isReplaced || g.oracle.hasReplacement(saved, key, row.supersededAt)
 		}
-		if getRecordPartition(key.offset) == saved.partition && !isStored {
+		isLost := func(g *group) bool { return g.oracle.hasDestroyedReplacement(saved, key, row.supersededAt) }
+		if getRecordPartition(key.offset) == saved.partition && !isReplaced && (!isClosed || !row.isHeldForOffsets && !slices.ContainsFunc(o.groups, isLost)) {
 			return false
 		}
 	}
@@ -236,14 +231,33 @@ func (o *oracle) isResent(saved *share) bool {
 	return true
 }
 
-// hasDestroyedReplacement reports whether salvage has set saved aside as superseded, after a later batch had logged its record at key, and
-// before faults, but no drop, removed that copy.
-func (o *oracle) hasDestroyedReplacement(saved *share, key offsetKey) bool {
-	supersededAt := o.getRow(saved.key).supersededAt
+// hasReplacement reports whether the final history has the record of saved at key, or has removed it as it would have removed saved.
+// supersededAt is when salvage has set saved aside, or 0.
+func (o *oracle) hasReplacement(saved *share, key offsetKey, supersededAt time.Duration) bool {
+	m := o.nodes[0].applied.model
+	for s := range m.iterateShares {
+		if s.hasRecord(key) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(m.removed, func(s loggedShare) bool {
+		// If the record was dropped before saved, the offset had counted once, and saved has repeated it on another branch.
+		wasDropped, _ := o.catalog.committed.getRowState(s.share, saved.version)
+		return s.hasRecord(key) && (!o.isDropped(s.share) || wasDropped && supersededAt != 0) // The TTL or an abandoned drop removes one that is not dropped.
+	})
+}
+
+// hasRecord reports whether s has the record of key.
+func (s *share) hasRecord(key offsetKey) bool {
+	return s.partition == getRecordPartition(key.offset) && slices.Contains(listOffsets(s.block.Stream), key)
+}
+
+// hasDestroyedReplacement reports whether a later batch had logged the record of saved at key before salvage set saved aside at supersededAt, and
+// faults, but no drop, then removed every copy of that batch. It models the condition of P1 in docs/guarantees.md, that one holder's disk survives.
+func (o *oracle) hasDestroyedReplacement(saved *share, key offsetKey, supersededAt time.Duration) bool {
 	for _, records := range o.contents {
 		if slices.ContainsFunc(records, func(r insertRecord) bool {
-			return r.key.number != saved.key.number && r.isLogged && r.builtAt > saved.builtAt && r.partition == saved.partition &&
-				slices.Contains(listOffsets(r.block.Stream), key) && !o.isDropped(r.share) && o.isDestroyed(r.share) &&
+			return r.key.number != saved.key.number && r.isLogged && r.builtAt > saved.builtAt && r.hasRecord(key) && !o.isDropped(r.share) && o.isDestroyed(r.share) &&
 				r.builtAt < supersededAt && supersededAt <= o.getRow(r.key).damagedAt
 		}) {
 			return o.mayDestroyRows()
@@ -280,7 +294,7 @@ func (w *world) checkStreams(endOffset uint64) {
 			switch {
 			case len(shards) == 0 && key.offset >= placement.SkippedTo:
 				w.fail("no shard has consumed offset %d of %s", key.offset, name)
-			case len(shards) > 1 && isReported && w.mayDoubleOffsets():
+			case len(shards) == 2 && isReported && w.mayDoubleOffsets(shards):
 				w.recordCoverage("doubled offset")
 			case len(shards) > 1:
 				w.fail("shards %v have consumed offset %d of %s", shards, key.offset, name)
@@ -289,7 +303,8 @@ func (w *world) checkStreams(endOffset uint64) {
 	}
 }
 
-// mayDoubleOffsets reports whether the catalog or history of one forced restore can have replaced that of another.
-func (w *world) mayDoubleOffsets() bool {
-	return w.coverage["catalog fork"] > 0 && w.coverage["forced generation"] > 1 || w.coverage["repeated fork"] > 0
+// mayDoubleOffsets models "Pauses" in docs/streams.md. It reports whether one forced restore has replaced the catalog of another, or
+// its history in one of shards. Two forced restores in sequence, or in an uninvolved shard, excuse nothing.
+func (w *world) mayDoubleOffsets(shards []int) bool {
+	return w.catalog.loss.hasReplacedGeneration || slices.ContainsFunc(shards, func(shard int) bool { return w.groups[shard-1].oracle.hasReplacedFork })
 }

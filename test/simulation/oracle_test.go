@@ -33,6 +33,8 @@ type oracle struct {
 
 	flags     replication.RestoreCommand // The union of the operator's commands.
 	hasForked bool
+	// hasReplacedFork says that a fork has abandoned a branch that itself began with a fork.
+	hasReplacedFork bool
 	// rebuiltEpoch is the highest epoch that has proposed a history from part files.
 	rebuiltEpoch manifest.Epoch
 	// hasJoined says of each replica that its durable journal has been that of a voter.
@@ -150,14 +152,14 @@ func (o *oracle) createHistory(p *process, entry *manifest.Entry) *history {
 	}
 	parent := o.histories[parentKey]
 	h := &history{parent: parent, entry: entry, head: entry.Head(), forkIndex: parent.forkIndex}
-	if parent.entry == nil && parent.getIndex() > 0 {
+	if parent.isDerivedFromParts() {
 		o.rebuiltEpoch = max(o.rebuiltEpoch, entry.Position.Epoch)
 		h.registryHistory = p.readHistory
 	}
 	h.isBeforeStart = !o.catalog.committed.tables[o.shard-1].IsStarted
 	if entry.EpochStart != nil {
 		counts := o.countReportedStates(h)
-		h.hasTwoOldDisks = counts[intactDisk] == 1 && counts[emptyDisk]+counts[oldDisk] == 2
+		h.hasTwoOldDisks = counts[intactDisk] == 1 && counts[oldDisk] == 2
 	}
 	damage := p.readDamage
 	if entry.EpochStart != nil && p.partialImage != nil && o.mayGiveUpPartialRegistry(h, p.partialImage) {
@@ -169,13 +171,13 @@ func (o *oracle) createHistory(p *process, entry *manifest.Entry) *history {
 	return h
 }
 
-// mayGiveUpPartialRegistry reports whether start may treat image as damaged. That needs an operator's flag, that no
-// reporter has an intact disk, and that the log of image does not continue the adopted journal.
+// mayGiveUpPartialRegistry reports whether start may treat image as damaged. It models step 3 of "Evidence" in docs/protocol.md: a registry with
+// a partial checkpoint counts as damaged, unless its log continues the newest journal. That needs an operator's flag, and that no reporter has an intact disk.
 func (o *oracle) mayGiveUpPartialRegistry(start *history, image *registry.Image) bool {
 	if o.countReportedStates(start)[intactDisk] > 0 {
 		return false
 	}
-	if start.parent.entry == nil && start.parent.getIndex() > 0 { // The history was derived from part files.
+	if start.parent.isDerivedFromParts() {
 		return true
 	}
 	head, adopted := o.positions[image.Head.Last.Position], start.parent
@@ -193,21 +195,37 @@ func (o *oracle) countReportedStates(start *history) (counts [oldDisk + 1]int) {
 	return counts
 }
 
-// mayLoseEntries is the fault model. It reports whether the epoch that start begins may lack committed entries.
-func (o *oracle) mayLoseEntries(start *history, damage registryDamage) bool {
-	counts := o.countReportedStates(start)
-	reportCount, assumedLost := counts[intactDisk]+counts[emptyDisk]+counts[oldDisk], start.entry.EpochStart.AssumedLost
-	switch {
-	case counts[intactDisk] >= 2 || damage == registryDamage{}:
-		return false
-	case assumedLost != 0:
-		return assumedLost&^o.flags.AssumeLost == 0
-	case start.parent.entry == nil && start.parent.getIndex() > 0: // The history was derived from part files.
-		return reportCount == replicaCount
-	case damage.isSilent && o.flags.FromParts && reportCount == replicaCount && counts[intactDisk] == 0:
-		return true
+// listReportedJournals returns the history in the durable journal of each reporter of start that has entries, and is not assumed lost.
+// It omits a reporter that has crashed since, because its disk can have been replaced.
+func (o *oracle) listReportedJournals(start *history) (journals []*history) {
+	for replica, n := range o.nodes {
+		if epochStart := start.entry.EpochStart; n.process != nil && n.id == epochStart.Processes[replica] && !epochStart.AssumedLost.Has(replica) {
+			if journaled := o.positions[n.disk.durableJournal.getLastPosition()]; journaled != nil {
+				journals = append(journals, journaled)
+			}
+		}
 	}
-	return reportCount == replicaCount && counts[emptyDisk] == 0 // Old copies alone look like a restart of the shard.
+	return journals
+}
+
+// mayLoseEntries is the fault model of docs/protocol.md. It reports whether the epoch that start begins may lack committed entries.
+// Each exception needs a damaged registry and at most one intact disk, and none gives up a reported journal that continues the adopted history.
+func (o *oracle) mayLoseEntries(start *history, damage registryDamage) bool {
+	counts, journals := o.countReportedStates(start), o.listReportedJournals(start)
+	reportCount, assumedLost := counts[intactDisk]+counts[emptyDisk]+counts[oldDisk], start.entry.EpochStart.AssumedLost
+	continuesAdopted := func(journaled *history) bool { return journaled != start.parent && journaled.contains(start.parent) }
+	switch {
+	case counts[intactDisk] >= 2 || damage == registryDamage{} || slices.ContainsFunc(journals, continuesAdopted):
+		return false
+	case assumedLost != 0: // --assume-lost gives up what only the named replicas have.
+		return assumedLost&^o.flags.AssumeLost == 0
+	case start.parent.isDerivedFromParts(): // --from-parts, after the loss of all three journals.
+		return reportCount == replicaCount && journals == nil
+	case damage.isSilent && o.flags.FromParts && reportCount == replicaCount && counts[intactDisk] == 0 && journals == nil:
+		return true // The same, if it adopts a registry that looks untouched.
+	}
+	// The first excluded combination: old copies of two disks, while the third replica is behind. That equals a restart after a wipe.
+	return reportCount == replicaCount && counts[emptyDisk] == 0
 }
 
 // getReportedState returns the state of the disk with which reporter took part in start. A disk that the adopted
@@ -324,6 +342,7 @@ func (o *oracle) commitHistory(n *node, h *history) {
 			o.recordCoverage("repeated fork")
 		}
 		o.hasForked = true
+		o.hasReplacedFork = o.hasReplacedFork || earlier.forkIndex > 0 && !later.contains(earlier.getAncestor(earlier.forkIndex))
 	}
 	o.final = later
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ var deleteScenarios = []scenario{
 	{name: "late-commit-follows-delete", hasDeletes: true, run: runLateCommitFollowsDelete},
 	{name: "abandoned-delete-returns", hasVoters: true, hasDeletes: true, run: runAbandonedDeleteReturns},
 	{name: "reissuing-generation-is-abandoned", hasVoters: true, hasDeletes: true, run: runReissuingGenerationIsAbandoned},
+	{name: "old-disk-precedes-erased-condition", hasDeletes: true, run: runOldDiskPrecedesErasedCondition},
 }
 
 var deleteScenarioMutations = []mutation{
@@ -102,6 +104,31 @@ func runReissuingGenerationIsAbandoned(s *script, r1, r2, r3 *node) {
 	s.waitForMerges(r3, r2)
 	s.keepCatalog(r1)
 	s.checkDeletedRow(key)
+}
+
+// A disk returns with a file from before a delete whose condition has been erased. Few random schedules reach that.
+func runOldDiskPrecedesErasedCondition(s *script, r1, r2, r3 *node) {
+	s.deletes.retainedVersion = math.MaxUint64 // No backup keeps the condition.
+	s.saveNew("3")
+	s.waitForMerges(r1, r2, r3)
+	oldCopy, deleted := r3.disk.copyAsOld(), r3.listPartFiles()[0].records[0]
+	s.execute(fmt.Sprint(deleteStatement, deleted.getPerson()))
+	s.waitFor("the delete has finished", func() bool {
+		for _, n := range s.nodes {
+			n.deliver(n.process, n.applyDeletes)
+		}
+		s.finishDeletes(s.getCommittedDeletes().GetLastVersion(), s.listNodes())
+		s.runFor(deliveryTime)
+		return r1.getLoggedDeletes().FinishedVersion > 0
+	})
+	s.restartWithDisk(r3, oldCopy)
+	s.waitFor("r3 gives up its old file", func() bool {
+		r3.deliver(r3.process, r3.applyDeletes)
+		s.runFor(deliveryTime)
+		return s.coverage["file before an erased condition"] > 0
+	})
+	s.waitForSync(r1, r2, r3)
+	s.checkDeletedRow(deleted.key)
 }
 
 // Salvage writes an unacknowledged insert without a token after a delete of its row. An equal insert then follows.

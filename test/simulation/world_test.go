@@ -131,7 +131,6 @@ func newWorld(seed uint64, faults profile) *world {
 		w.appendGroup()
 	}
 	w.deletes.definitions = map[string]schema.Deletes{}
-	w.tokens = tokens{absences: map[tokenHome][]*history{}}
 	w.createTable()
 	return w
 }
