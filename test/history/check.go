@@ -339,7 +339,7 @@ func (c *checker) checkStatementReply(statement Statement) {
 			c.addViolation(UnknownIsNotRetried, "%s: %s", statement.Text, statement.Operation)
 		}
 	case statement.Code == errcode.TimeoutExceeded: // The clients limit the wait of their statements.
-	case statement.Kind == CreateBackup && statement.Code == errcode.CannotBackupTable && c.history.DataLossFaults != nil: // The streams are paused or partial.
+	case canRefuseBackup(c.history, statement):
 	case !c.canLackBackup(statement):
 		c.checkErrorCode(statement.Operation, statement.Text)
 	}

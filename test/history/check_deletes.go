@@ -125,15 +125,16 @@ func checkDeletes(history *History) (violations []Violation) {
 			}
 		}
 		var incomplete []uint64
+		var losses []rowLoss
 		firstIndex, _ := slices.BinarySearch(ids, read.FirstBatch)
 		for _, id := range ids[firstIndex:] {
 			acknowledgement, isSaved := batches[id].findAcknowledgement()
 			isRequired := isSaved && acknowledgement.End < read.Start && !mayBeUndone(history, acknowledgement, read.Operation)
 			if count := permanentCounts[id]; count < deletePartitionCount && (count > 0 || isRequired) {
-				incomplete = append(incomplete, id)
+				incomplete, losses = append(incomplete, id), append(losses, rowLoss{attempts: batches[id].attempts, rowCount: int(deletePartitionCount - count)})
 			}
 		}
-		if len(incomplete) > countVoidedRows(history, deleteTableName, read.End) {
+		if !areVoided(history, losses, read.End, deleteTableName) {
 			violations = append(violations, Violation{DeleteSparesOthers, fmt.Sprintf("the batches %v lack permanent rows in %s", incomplete, read.Operation)})
 		}
 	}

@@ -34,13 +34,17 @@ func (c *checker) clearSalvageMarks() *History {
 	cleared.Reads = slices.Clone(cleared.Reads)
 	for index := range cleared.Reads {
 		read := &cleared.Reads[index]
-		precedesRead := func(restore ForcedRestore) bool {
-			return restore.Start < read.End && (restore.Shard == 0 || read.Shard == 0 || read.Shard == restore.Shard)
+		if !read.IsStale {
+			continue
 		}
-		followsFlag := slices.ContainsFunc(cleared.ForcedRestores, precedesRead) || slices.ContainsFunc(cleared.DataLossFaults, func(fault DataLossFault) bool {
-			return fault.Kind != NoLoss && precedesRead(ForcedRestore{Interval{fault.CommandTime, fault.End}, fault.Shard})
+		// Another shard can have given up queued inserts of the shard of read. See "Reads" in docs/insert-queue.md.
+		isQueueRead := c.hasQueue(read.Table)
+		followsFlag := slices.ContainsFunc(cleared.ForcedRestores, func(restore ForcedRestore) bool {
+			return restore.Start < read.End && (restore.Shard == 0 || read.Shard == 0 || read.Shard == restore.Shard || isQueueRead)
+		}) || slices.ContainsFunc(cleared.DataLossFaults, func(fault DataLossFault) bool {
+			return fault.Kind != NoLoss && fault.CommandTime < read.End && (read.Shard == 0 || read.Shard == fault.Shard || isQueueRead && read.Start < fault.End)
 		})
-		read.IsStale = read.IsStale && (!followsFlag || read.IsSequential || c.canBeStale(read))
+		read.IsStale = !followsFlag || read.IsSequential || c.canBeStale(read)
 	}
 	return &cleared
 }
@@ -173,7 +177,7 @@ func (c *checker) getExpiryKey(read *Read, fragment Fragment) expiryKey {
 	return key
 }
 
-// checkExpiredStaysAbsent requires that a fragment which an answer lacked after its TTL and all its attempts
+// checkExpiredStaysAbsent requires that a fragment which an answer lacked after its TTL, and after its attempts or a success,
 // is in no later answer, unless a disaster between the two can have undone the drop.
 func (c *checker) checkExpiredStaysAbsent() {
 	for index := range c.history.Reads {
@@ -191,12 +195,22 @@ func (c *checker) checkExpiredStaysAbsent() {
 	}
 }
 
-// indexExpiredFragment notes that read, which is not stale, lacks fragment after its TTL.
+// indexExpiredFragment notes that read, which is not stale, lacks fragment after its TTL, unless an attempt can still write it.
 func (c *checker) indexExpiredFragment(read *Read, fragment Fragment) {
-	key := c.getExpiryKey(read, fragment)
-	if first := c.firstExpiredReads[key]; (first == nil || read.End < first.End) && !slices.ContainsFunc(c.attempts[fragment.Batch], func(attempt *Insert) bool {
+	key, attempts := c.getExpiryKey(read, fragment), c.attempts[fragment.Batch]
+	if first := c.firstExpiredReads[key]; first != nil && first.End <= read.End {
+		return
+	}
+	isPending := func(attempt *Insert) bool {
 		return attempt.Outcome != Refused && attempt.getLatestEffect() > read.Start
-	}) {
+	}
+	// For a day after a success no repeat writes expired rows again (P2), unless a disaster has lost the record of that success.
+	isRecorded := func(attempt *Insert) bool {
+		return attempt.Outcome == Succeeded && attempt.End < read.Start && !c.hasDataLossFault(endOfTime, fragment.Batch, func(fault DataLossFault) bool {
+			return (fault.Kind == AssumeLost || fault.LosesJournals) && attempt.Start < fault.End
+		})
+	}
+	if !slices.ContainsFunc(attempts, isPending) || slices.ContainsFunc(attempts, isRecorded) {
 		c.firstExpiredReads[key] = read
 	}
 }

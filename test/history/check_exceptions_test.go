@@ -131,6 +131,10 @@ func TestCheckLimitsEachException(t *testing.T) {
 		{"stale replica without a queue", StaleNeedsOutage, func(e *example) { e.addSlowStaleRead(1, false, queueReportTimeout) }},
 		{"stale replica before the timeout of a queue", StaleNeedsOutage, func(e *example) { e.addSlowStaleRead(1, true, queueReportTimeout-1) }},
 		{"stale cluster with a queue", StaleNeedsOutage, func(e *example) { e.addSlowStaleRead(0, true, queueReportTimeout) }},
+		{"stale in another shard without a queue", StaleNeedsOutage, func(e *example) {
+			e.addDataLossFault(lostHolder, func() {}, func() { e.addSlowStaleRead(2, false, 1) })
+		}},
+		{"stale in another shard after a disaster", StaleNeedsOutage, func(e *example) { e.addIdleFault(lostHolder); e.addSlowStaleRead(2, true, 1) }},
 		{"stale before a flag", StaleNeedsOutage, func(e *example) { e.addRead().IsStale = true; e.addIdleFault(lostHolder) }},
 		{"stale before the command of a disaster", StaleNeedsOutage, func(e *example) {
 			e.addDataLossFault(lostHolder, func() { e.addRead().IsStale = true }, func() {})
@@ -175,6 +179,7 @@ func TestCheckAcceptsDocumentedLoss(t *testing.T) {
 		"expiry undone by a fork":           func(e *example) { e.addExpiringInsert(0); e.addRead(0); e.addIdleFault(lostHolder); e.addRead(0, 1) },
 		"check of the registry reused":      func(e *example) { e.addStaleRead(); e.now += time.Second; e.addRead().IsStale = true },
 		"marked after a flag":               func(e *example) { e.addLoss(lostHolder); e.addRead().IsStale = true },
+		"queue in the shard of a flag":      func(e *example) { e.addDataLossFault(lostHolder, func() {}, func() { e.addSlowStaleRead(2, true, 1) }) },
 		"incomplete after a void":           func(e *example) { e.addLoss(buildVoid(AssumeLost, 5, 5), 0); e.addIncompleteRepeat(); e.addRead(0) },
 		"backup lost with its disk":         func(e *example) { e.addMissingBackup("s1r1") },
 	})

@@ -26,15 +26,14 @@ func checkKafka(history *History) (violations []Violation) {
 				report(MessageIsStoredOnce, "batch %d has the messages %b, which were aborted or never sent: %s", id, read.Messages[id], read.Operation)
 			}
 		}
-		voidedCount := countVoidedRows(history, kafkaTableName, read.End)
-		if id, earlier, isFound := findVanishedMessage(history, read, reads); isFound && voidedCount == 0 {
+		if id, earlier, isFound := findVanishedMessage(history, read, reads); isFound {
 			report(MessageIsStoredOnce, "batch %d has the messages %b: %s; it had %b: %s", id, read.Messages[id], read.Operation, earlier.Messages[id], earlier.Operation)
 		}
 		if !read.IsFinal {
 			continue
 		}
-		if ids, absentCount := listIncompleteBatches(history, read); absentCount > voidedCount {
-			report(MessageIsStoredOnce, "the batches %v lack %d messages, and %d rows were voided: %s", ids[:min(len(ids), 20)], absentCount, voidedCount, read.Operation)
+		if ids, losses := listIncompleteBatches(history, read); !areVoided(history, losses, read.End, kafkaTableName) {
+			report(MessageIsStoredOnce, "the batches %v lack messages that no void explains: %s", ids[:min(len(ids), 20)], read.Operation)
 		}
 	}
 	return violations
@@ -42,8 +41,11 @@ func checkKafka(history *History) (violations []Violation) {
 
 // findVanishedMessage returns a batch of which read lacks a message that an earlier one of reads had, and no forced restore has given up.
 func findVanishedMessage(history *History, read KafkaRead, reads []KafkaRead) (id uint64, earlier KafkaRead, isFound bool) {
+	voids := listVoids(history, read.End, kafkaTableName)
 	for _, earlier := range reads {
-		if earlier.End >= read.Start || mayBeUndone(history, earlier.Operation, read.Operation) {
+		// A message that a read has returned before or after a disaster is not at risk in it.
+		isDuringVoid := slices.ContainsFunc(voids, func(void voidReport) bool { return earlier.End > void.fault.Start && earlier.Start < void.fault.End })
+		if earlier.End >= read.Start || isDuringVoid || mayBeUndone(history, earlier.Operation, read.Operation) {
 			continue
 		}
 		for id, messages := range earlier.Messages {
@@ -55,12 +57,13 @@ func findVanishedMessage(history *History, read KafkaRead, reads []KafkaRead) (i
 	return 0, earlier, false
 }
 
-// listIncompleteBatches returns the committed batches of which read lacks messages, and the number of those.
-func listIncompleteBatches(history *History, read KafkaRead) (ids []uint64, absentCount int) {
+// listIncompleteBatches returns the committed batches of which read lacks messages, and the loss of each.
+func listIncompleteBatches(history *History, read KafkaRead) (ids []uint64, losses []rowLoss) {
 	for _, batch := range history.KafkaBatches {
 		if count := int(batch.MessageCount) - bits.OnesCount64(read.Messages[batch.ID]); batch.Outcome == Succeeded && count > 0 {
-			ids, absentCount = append(ids, batch.ID), absentCount+count
+			insert := Operation{Start: batch.Start, Outcome: Unknown} // The view stores a message at any later time.
+			ids, losses = append(ids, batch.ID), append(losses, rowLoss{attempts: []Operation{insert}, rowCount: count})
 		}
 	}
-	return ids, absentCount
+	return ids, losses
 }

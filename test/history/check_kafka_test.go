@@ -10,7 +10,7 @@ func TestCheckKafka(t *testing.T) {
 	}
 	earlier := KafkaRead{Operation: Operation{Start: 10, End: 11, Outcome: Succeeded}, Messages: map[uint64]uint64{1: 0b1}}
 	fork := []DataLossFault{{Kind: AssumeLost, Start: 5, DamageTime: 15}}
-	void := []DataLossFault{{Kind: VoidMissing, Restores: []TableRestore{{Table: "d." + kafkaTableName, Actual: RestoreResult{VoidedRowCount: 1}}}}}
+	void, earlierVoid := []DataLossFault{buildVoidAt(5, kafkaTableName, 1)}, []DataLossFault{buildVoidAt(0, kafkaTableName, 1)}
 	for name, test := range map[string]struct {
 		read          KafkaRead
 		faults        []DataLossFault
@@ -27,6 +27,7 @@ func TestCheckKafka(t *testing.T) {
 		"fork":                  {faults: fork},
 		"fork and final read":   {read: KafkaRead{IsFinal: true}, faults: fork, expectedCount: 1},
 		"voided":                {read: KafkaRead{Messages: map[uint64]uint64{1: 0b110}, IsFinal: true}, faults: void},
+		"vanished after a void": {read: KafkaRead{Messages: map[uint64]uint64{1: 0b110}}, faults: earlierVoid, expectedCount: 1},
 		"more lost than voided": {read: KafkaRead{Messages: map[uint64]uint64{1: 0b100}, IsFinal: true}, faults: void, expectedCount: 1},
 	} {
 		test.read.Operation = Operation{Start: 20, End: 21, Outcome: Succeeded}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
@@ -24,7 +23,7 @@ func checkStreams(history *History) (violations []Violation) {
 			report(ErrorsAreRetryable, "offsets %v of stream %d: %s", answer.Sent, answer.Stream, answer.Operation)
 		}
 	}
-	finalAbsentCounts := map[uint64]int{}
+	var finalLosses [streamCount][]rowLoss
 	for _, read := range history.StreamReads {
 		if read.Outcome != Succeeded {
 			continue
@@ -36,51 +35,67 @@ func checkStreams(history *History) (violations []Violation) {
 			report(RefusedIsAbsent, "every batch with offset %d of stream %d was refused: %s", offset, read.Stream, read.Operation)
 		}
 		absent, answer := listLostOffsets(history, read, answers[read.Stream])
-		if read.IsFinal {
-			finalAbsentCounts[read.Stream] = max(finalAbsentCounts[read.Stream], len(absent))
-		}
-		if absent != nil && countVoidedRows(history, streamTableName, read.End) == 0 {
+		if losses := describeLostRecords(answers[read.Stream], read.Stream, absent); areVoided(history, losses, read.End, streamTableName) {
+			if read.IsFinal && len(losses) > len(finalLosses[read.Stream]) {
+				finalLosses[read.Stream] = losses
+			}
+		} else {
 			report(ConsumedIsPresent, "stream %d lacks the offsets %v: %s; the answer that declared %v consumed: %s",
 				read.Stream, absent[:min(len(absent), 20)], read.Operation, answer.Consumed, answer.Operation)
 		}
 	}
-	absentCount := 0
 	for stream, streamAnswers := range answers {
-		absentCount += finalAbsentCounts[uint64(stream)]
 		if read, batch, isFound := findOutdatedResume(history, streamAnswers); isFound {
 			report(ConsumedIsPresent, "stream %d has the end_offset %d: %s; the saved batch %v: %s", stream, read.EndOffset, read.Operation, batch.Sent, batch.Operation)
 		}
 	}
-	if voidedCount := countVoidedRows(history, streamTableName, endOfTime); voidedCount > 0 && absentCount > voidedCount {
-		report(ReportIsTrue, "the streams lack %d records, and %d were voided", absentCount, voidedCount)
+	if losses := slices.Concat(finalLosses[:]...); !areVoided(history, losses, endOfTime, streamTableName) {
+		report(ReportIsTrue, "the streams together lack %d records, which is more than was voided", len(losses))
 	}
 	return violations
 }
 
-// isVoidedBatchRefusal reports whether refusal answers the repeat of a batch that can have been saved, and have lost rows to a void.
-func isVoidedBatchRefusal(history *History, refusal StreamAnswer) bool {
-	return refusal.Code == errcode.BadArguments && refusal.Consumed != OffsetRange{} && countVoidedRows(history, streamTableName, refusal.End) > 0 &&
-		slices.ContainsFunc(history.StreamAnswers, func(earlier StreamAnswer) bool {
-			return earlier.Stream == refusal.Stream && earlier.Sent == refusal.Sent && earlier.Outcome != Refused && earlier.Start < refusal.End
-		})
-}
-
-// countVoidedRows returns the rows of a table that an operator can have given up before end. The offsets of a stream stay consumed.
-func countVoidedRows(history *History, tableName string, end time.Duration) (count int) {
-	for _, fault := range history.DataLossFaults {
-		for _, restore := range fault.Restores {
-			if fault.Start < end && strings.HasSuffix(restore.Table, "."+tableName) {
-				count += int(restore.Actual.VoidedRowCount)
+// describeLostRecords returns a loss for the record of stream at each of offsets.
+func describeLostRecords(answers []StreamAnswer, stream uint64, offsets []uint64) (losses []rowLoss) {
+	for _, offset := range offsets {
+		loss := rowLoss{rowCount: 1, partition: new(uint32(offset % streamPartitionCount))}
+		for _, answer := range answers {
+			if answer.Stream == stream && answer.Sent.From <= offset && offset < answer.Sent.To {
+				loss.attempts = append(loss.attempts, answer.Operation)
 			}
 		}
+		losses = append(losses, loss)
 	}
-	return count
+	return losses
 }
 
-// mayBeUndone reports whether a forced restore before the end of later can have given up what earlier had seen.
+// isVoidedBatchRefusal reports whether refusal answers the repeat of a batch that can have been saved, and have lost rows to a void.
+func isVoidedBatchRefusal(history *History, refusal StreamAnswer) bool {
+	return refusal.Code == errcode.BadArguments && refusal.Consumed != OffsetRange{} && slices.ContainsFunc(history.StreamAnswers, func(earlier StreamAnswer) bool {
+		return earlier.Stream == refusal.Stream && earlier.Sent == refusal.Sent && earlier.Start < refusal.End &&
+			areVoided(history, []rowLoss{{attempts: []Operation{earlier.Operation}, rowCount: 1}}, refusal.End, streamTableName)
+	})
+}
+
+// canRefuseBackup reports whether backup has got code 647 as docs/backups.md allows: it includes the table with streams, and a forced restore
+// has left a partial batch, or a pause that no RESUME STREAMS has ended since.
+func canRefuseBackup(history *History, backup Statement) bool {
+	if backup.Kind != CreateBackup || backup.Code != errcode.CannotBackupTable || !strings.Contains(backup.Text, "."+streamTableName+" ") {
+		return false
+	}
+	return slices.ContainsFunc(history.DataLossFaults, func(fault DataLossFault) bool {
+		isResumed := slices.ContainsFunc(history.Statements, func(resume Statement) bool {
+			return strings.HasSuffix(resume.Text, "."+streamTableName+" RESUME STREAMS") && resume.Outcome == Succeeded && fault.End < resume.Start && resume.End < backup.Start
+		})
+		return (fault.Kind == AssumeLost || fault.LosesJournals) && fault.CommandTime < backup.End &&
+			(strings.Contains(backup.Message, "has the partial batch") || strings.Contains(backup.Message, "the streams are paused") && !isResumed)
+	})
+}
+
+// mayBeUndone reports whether a forced restore before the end of later can have given up what earlier had seen. A void counts only through areVoided.
 func mayBeUndone(history *History, earlier, later Operation) bool {
 	return slices.ContainsFunc(history.DataLossFaults, func(fault DataLossFault) bool {
-		return fault.Kind != NoLoss && earlier.End > fault.Start && earlier.Start < fault.DamageTime && later.End > fault.DamageTime ||
+		return fault.Kind == AssumeLost && earlier.End > fault.Start && earlier.Start < fault.DamageTime && later.End > fault.DamageTime ||
 			fault.Kind == FromParts && earlier.Start < fault.DamageTime && later.End > fault.DamageTime
 	})
 }

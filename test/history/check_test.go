@@ -182,6 +182,8 @@ func TestCheckFindsViolation(t *testing.T) {
 			e.addRead()
 		}},
 		{"expiry undone", ExpiredIsAbsent, func(e *example) { e.addExpiringInsert(0); e.addRead(0); e.addRead(0, 1) }},
+		{"expired and reloaded", ExpiredIsAbsent, func(e *example) { e.addExpiringInsert(0); e.addRead(0); e.addInsert(Succeeded); e.addRead(0, 1) }},
+		{"expiry undone by a slow attempt", ExpiredIsAbsent, func(e *example) { e.addInsert(Unknown); e.addExpiringInsert(0); e.addRead(0); e.addRead(0, 1) }},
 		{"replicas differ", ReplicasConverge, func(e *example) { e.addInsert(Unknown); e.addFinalRead(); e.addFinalRead(0, 1) }},
 		{"pending DDL is retryable", UnknownIsNotRetried, func(e *example) { e.addPendingDrop().HasRetryableStatus = true }},
 		{"repeated drop is retryable", UnknownIsNotRetried, func(e *example) { e.addPendingDrop(); e.addPendingDrop().HasRetryableStatus = true }},
@@ -216,9 +218,15 @@ func TestCheckAcceptsAllowedHistory(t *testing.T) {
 			e.addInsert(Succeeded)
 			e.addRead(0, 1)
 		},
-		"expired":                      func(e *example) { e.addExpiringInsert(0); e.addRead(0, 1); e.addRead(0) },
-		"expired by clock step":        func(e *example) { e.addExpiringInsert(time.Minute); e.addRead(0); e.Reads[0].ClockStep = time.Minute },
-		"expired and reloaded":         func(e *example) { e.addExpiringInsert(0); e.addRead(0); e.addInsert(Succeeded); e.addRead(0, 1) },
+		"expired":               func(e *example) { e.addExpiringInsert(0); e.addRead(0, 1); e.addRead(0) },
+		"expired by clock step": func(e *example) { e.addExpiringInsert(time.Minute); e.addRead(0); e.Reads[0].ClockStep = time.Minute },
+		"expired and reloaded after a loss of journals": func(e *example) {
+			e.addExpiringInsert(0)
+			e.addIdleFault(DataLossFault{Kind: NoLoss, LosesJournals: true})
+			e.addRead(0)
+			e.addInsert(Succeeded)
+			e.addRead(0, 1)
+		},
 		"column dropped during a read": func(e *example) { e.addColumnDrop(); e.addReadOfMissingColumn() },
 		"unknown drop applies late":    func(e *example) { e.addDrop(Unknown); e.addInsert(Succeeded); e.addRead(0, 1); e.addRead(0) },
 		"repeated IF EXISTS waits":     func(e *example) { e.addPendingTableDrop(false); e.addPendingTableDrop(true) },

@@ -11,22 +11,17 @@ import (
 
 // checkViews returns the violations of the promises about the materialized view.
 func checkViews(history *History) []Violation {
-	// A void takes the rows of one partition of a batch, from the source or from the target.
-	countVoidedBatches := func(end time.Duration) int {
-		return countVoidedRows(history, viewSourceName, end) + countVoidedRows(history, viewTargetName, end)
-	}
-	return checkCountedBatches(history, ViewIsExact, "the view", history.ViewInserts, history.ViewReads, countVoidedBatches)
+	// A void takes the rows of one partition of a batch from the source, or its one row from the target.
+	return checkCountedBatches(history, ViewIsExact, "the view", history.ViewInserts, history.ViewReads, 1, viewSourceName, viewTargetName)
 }
 
 // checkGrowth returns the violations of the promises about the tables that get more shards.
 func checkGrowth(history *History) []Violation {
-	countVoidedBatches := func(end time.Duration) (count int) {
-		for index := range growingTableCount {
-			count += countVoidedRows(history, fmt.Sprint(growingTablePrefix, index), end) / viewBatchRows
-		}
-		return count
+	var tableNames []string
+	for index := range growingTableCount {
+		tableNames = append(tableNames, fmt.Sprint(growingTablePrefix, index))
 	}
-	return checkCountedBatches(history, TokenOutlivesGrowth, "a growing table", history.GrowthInserts, history.GrowthReads, countVoidedBatches)
+	return checkCountedBatches(history, TokenOutlivesGrowth, "a growing table", history.GrowthInserts, history.GrowthReads, viewBatchRows, tableNames...)
 }
 
 // isForgottenBatchRefusal reports whether the source has refused rows that are dropped or expire, after --from-parts. That promises nothing.
@@ -52,8 +47,9 @@ func canLastDropPrecede(history *History, fault DataLossFault, end time.Duration
 	return hasEarlierDrop
 }
 
-// checkCountedBatches reports under promise each read that doubles a row, or lacks rows of more saved batches than were voided before its end.
-func checkCountedBatches(history *History, promise Promise, subject string, inserts []ViewInsert, reads []ViewRead, countVoidedBatches func(end time.Duration) int) (violations []Violation) {
+// checkCountedBatches reports under promise each read that doubles a row, or lacks rows of a saved batch that no void of tableNames explains.
+// A void takes at least minVoidedRows of a batch.
+func checkCountedBatches(history *History, promise Promise, subject string, inserts []ViewInsert, reads []ViewRead, minVoidedRows int, tableNames ...string) (violations []Violation) {
 	report := func(promise Promise, format string, arguments ...any) {
 		violations = append(violations, Violation{promise, fmt.Sprintf(format, arguments...)})
 	}
@@ -91,7 +87,11 @@ func checkCountedBatches(history *History, promise Promise, subject string, inse
 				absent = append(absent, batch)
 			}
 		}
-		if slices.Sort(absent); len(absent)+len(read.Wrong) > countVoidedBatches(read.End) {
+		var losses []rowLoss
+		for _, batch := range slices.Concat(absent, read.Wrong) {
+			losses = append(losses, rowLoss{attempts: attemptsByBatch[batch], rowCount: minVoidedRows})
+		}
+		if slices.Sort(absent); !areVoided(history, losses, read.End, tableNames...) {
 			report(promise, "%s lacks the saved batches %v, and has other totals for %v: %s", subject, absent, read.Wrong, read.Operation)
 		}
 	}

@@ -39,18 +39,18 @@ func TestCheckViewsFindsEachViolation(t *testing.T) {
 
 func TestVoidExcusesOnlyAbsentRowsOfLaterReads(t *testing.T) {
 	history := History{
-		GrowthInserts: []ViewInsert{{Operation{Start: 1, End: 2, Outcome: Succeeded}, 1}},
-		DataLossFaults: []DataLossFault{{Kind: VoidMissing, Start: 5, DamageTime: 6,
-			Restores: []TableRestore{{Table: "d." + growingTablePrefix + "0", Actual: RestoreResult{VoidedRowCount: viewBatchRows}}}}},
+		GrowthInserts:  []ViewInsert{{succeedAt(11), 1}, {succeedAt(1), 2}},
+		DataLossFaults: []DataLossFault{buildVoidAt(10, growingTablePrefix+"0", viewBatchRows)},
 	}
-	earlier, later := Operation{Start: 3, End: 4, Outcome: Succeeded}, Operation{Start: 7, End: 8, Outcome: Succeeded}
+	earlier, later := succeedAt(13), succeedAt(20)
 	for _, test := range []struct {
 		read          ViewRead
 		expectedCount int
 	}{
-		{ViewRead{Operation: later}, 0},
-		{ViewRead{Operation: earlier}, 1},
-		{ViewRead{Operation: later, Wrong: []uint64{1}, Doubled: []uint64{1}}, 1},
+		{ViewRead{Operation: later, Exact: []uint64{2}}, 0},
+		{ViewRead{Operation: later, Exact: []uint64{1}}, 1},
+		{ViewRead{Operation: earlier, Exact: []uint64{2}}, 1},
+		{ViewRead{Operation: later, Exact: []uint64{2}, Wrong: []uint64{1}, Doubled: []uint64{1}}, 1},
 	} {
 		history.GrowthReads = []ViewRead{test.read}
 		if violations := checkGrowth(&history); len(violations) != test.expectedCount {

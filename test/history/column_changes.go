@@ -103,8 +103,5 @@ func (r *runner) checkFinalColumns(ctx context.Context) error {
 
 // checkColumnChanges returns the violations of the promises about the table whose columns change.
 func checkColumnChanges(history *History) []Violation {
-	countVoidedBatches := func(end time.Duration) int {
-		return countVoidedRows(history, changingTableName, end) / (viewBatchRows / 2)
-	}
-	return checkCountedBatches(history, ChangeKeepsValues, "the changing table", history.ChangingInserts, history.ChangingReads, countVoidedBatches)
+	return checkCountedBatches(history, ChangeKeepsValues, "the changing table", history.ChangingInserts, history.ChangingReads, viewBatchRows/2, changingTableName)
 }

@@ -100,8 +100,11 @@ func (r *runner) readRejected(ctx context.Context, source *table) error {
 
 // canLackQueueReport reports whether read is of one replica of a table with a queue, and has waited for queueReportTimeout.
 func (c *checker) canLackQueueReport(read *Read) bool {
-	return read.Shard != 0 && read.End-read.Start >= queueReportTimeout &&
-		slices.ContainsFunc(c.history.Batches, func(batch Batch) bool { return batch.Table == read.Table && batch.RequestsQueue })
+	return read.Shard != 0 && read.End-read.Start >= queueReportTimeout && c.hasQueue(read.Table)
+}
+
+func (c *checker) hasQueue(table string) bool {
+	return slices.ContainsFunc(c.history.Batches, func(batch Batch) bool { return batch.Table == table && batch.RequestsQueue })
 }
 
 // canBeQueued reports whether the attempt can have saved batch in another shard than its home.

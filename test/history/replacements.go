@@ -88,10 +88,15 @@ func checkReplacements(history *History) (violations []Violation) {
 			}
 		}
 		mayLackRows := slices.ContainsFunc(candidates, func(r Replacement) bool { return mayBeUndone(history, r.Operation, read.Operation) })
-		for number := range replacedTableCount {
-			mayLackRows = mayLackRows || countVoidedRows(history, fmt.Sprint(replacedTablePrefix, number), read.End) > 0
-		}
 		isCurrent := slices.ContainsFunc(candidates, func(r Replacement) bool { return r.Version == read.MinVersion })
+		voidedCount := 0 // A void in a source reaches every later replacement.
+		for number := range replacedTableCount {
+			for _, void := range listVoids(history, read.End, fmt.Sprint(replacedTablePrefix, number)) {
+				voidedCount += void.rowCount
+			}
+		}
+		lostCount := replacedRowCount - int(read.RowCount)
+		mayLackRows = mayLackRows || 0 < lostCount && lostCount <= voidedCount && (isCurrent || read.RowCount == 0)
 		isUniform := read.RowCount == read.DistinctCount && read.MinVersion == read.MaxVersion
 		if isWhole := read.RowCount == replacedRowCount && isCurrent || read.RowCount == 0 && mayBeEmpty; !isUniform || !isWhole && !mayLackRows {
 			violations = append(violations, Violation{ReplacementIsAtomic, fmt.Sprintf("%d rows with %d IDs and the versions %d to %d in %s",

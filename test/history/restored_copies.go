@@ -110,11 +110,19 @@ func (r *runner) checkCopyOfStreams(ctx context.Context, random *rand.Rand, copi
 		for _, operation := range []Operation{progress, records} {
 			appendRecord(&r.recorder, &r.history.Statements, Statement{Operation: operation, Kind: Maintenance, Text: "a read of the streams of " + copied.database})
 		}
-		isComparable := progress.Outcome == Succeeded && records.Outcome == Succeeded && countVoidedRows(r.copyHistory(), streamTableName, records.End) == 0
-		if isComparable && !slices.Equal(actual, expected) {
+		if progress.Outcome == Succeeded && records.Outcome == Succeeded && !hasConsumedRecords(r.copyHistory(), stream, actual, expected, records.End) {
 			r.addFailure(ConsumedIsPresent, "stream %d of %s has the records %v, and has consumed %v", stream, copied.database, actual, expected)
 		}
 	}
+}
+
+// hasConsumedRecords reports whether the sorted offsets in actual are those in consumed, apart from records that were voided before end.
+func hasConsumedRecords(history *History, stream uint64, actual, consumed []uint64, end time.Duration) bool {
+	absent := slices.DeleteFunc(slices.Clone(consumed), func(offset uint64) bool {
+		_, isPresent := slices.BinarySearch(actual, offset)
+		return isPresent
+	})
+	return len(actual)+len(absent) == len(consumed) && areVoided(history, describeLostRecords(history.StreamAnswers, stream, absent), end, streamTableName)
 }
 
 // checkCopyOfDeletes deletes a user after the backup, whom the copy must lack.

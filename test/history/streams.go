@@ -24,6 +24,8 @@ const (
 	streamTableName    = "streamed"
 	streamDefinition   = "(stream UInt64, id UInt64, payload UInt64) ENGINE = ReplicatedMergeTree PARTITION BY id % 3 ORDER BY (stream, id)"
 	maxBatchOffsets    = 24
+	// streamPartitionCount is the divisor in streamDefinition.
+	streamPartitionCount = 3
 	// readOffsetCount is the length of the range of offsets that a read covers, unless it is final.
 	readOffsetCount = 1000
 )
