@@ -16,11 +16,12 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
 
-// listShardIDs returns the distinct values of the column id in the shard of node. The insert queue of another shard can be unknown.
+// listShardIDs returns the distinct values of the column id in the shard of node. The read is never stale.
 func listShardIDs(t *testing.T, node *clustertest.Node, table string) []string {
 	t.Helper()
 	node.MustExecuteWithRetries(t, client.Request{Query: "SYSTEM SYNC REPLICA " + table})
-	ids := strings.Fields(node.Query(t, "SELECT DISTINCT id FROM "+table+" SETTINGS read_scope = 'replica', fallback_to_stale_replicas_for_distributed_queries = 1"))
+	query := "SELECT DISTINCT id FROM " + table + " SETTINGS read_scope = 'replica', select_sequential_consistency = 1"
+	ids := strings.Fields(string(node.MustExecuteWithRetries(t, client.Request{Query: query}).Body))
 	if len(ids) == 0 {
 		t.Fatalf("the shard of %s has no rows of table %s", node.Name, table)
 	}

@@ -221,6 +221,11 @@ func (l *load) runStages(ctx context.Context) error {
 	return l.runRecovery(ctx)
 }
 
+// isPendingInShard reports whether err says that the catalog has committed the statement. Code 341 also reports an unknown outcome.
+func isPendingInShard(err error) bool {
+	return errcode.Is(err, errcode.Unfinished) && !errcode.IsRetryable(err) && strings.Contains(err.Error(), "is in the catalog, but is pending in")
+}
+
 // runDDL runs statements if this is the generator of shard 1.
 func (l *load) runDDL(ctx context.Context, statements ...string) error {
 	if !l.options.isPrimary() {
@@ -228,7 +233,7 @@ func (l *load) runDDL(ctx context.Context, statements ...string) error {
 	}
 	for _, statement := range statements {
 		_, err := l.shards[0].query(ctx, l.options.Timeout, statement)
-		if strings.HasPrefix(statement, "ALTER ") && errcode.Is(err, errcode.Unfinished) && !errcode.IsRetryable(err) {
+		if strings.HasPrefix(statement, "ALTER ") && isPendingInShard(err) {
 			// It is in the catalog, so the shards log it before they are in sync. Verify waits for that.
 			l.reporter.addEvent(EventStep, "warning: %v", err)
 		} else if err != nil {

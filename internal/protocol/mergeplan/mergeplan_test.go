@@ -180,9 +180,12 @@ func TestAmplificationAndPartCounts(t *testing.T) {
 			t.Errorf("%s: amplification %.2f and a peak of %d parts, expected at most %.2f and %d",
 				test.name, s.getAmplification(), s.peakCount, test.maximumAmplification, test.maximumPeakCount)
 		}
-		maximumCount := 4 + int(s.insertedBytes/(4<<30))
-		if s.advanceIdle(24 * time.Hour); len(s.parts) > maximumCount {
-			t.Errorf("%s: %d parts after an idle day, expected at most %d", test.name, len(s.parts), maximumCount)
+		// More than 4 parts may remain only if the default of Policy.TargetSizeBytes forbids every merge.
+		s.advanceIdle(24 * time.Hour)
+		for index := 1; len(s.parts) > 4 && index < len(s.parts); index++ {
+			if sizeBytes := s.parts[index-1].sizeBytes + s.parts[index].sizeBytes; sizeBytes <= 4<<30 {
+				t.Errorf("%s: %d parts after an idle day, expected at most 4, since parts %d and %d have only %d bytes", test.name, len(s.parts), index-1, index, sizeBytes)
+			}
 		}
 	}
 }

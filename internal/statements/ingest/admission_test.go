@@ -59,7 +59,7 @@ type producer struct {
 	expectedIsBulk  bool
 }
 
-// countMisclassified sends inserts for 10 s, and judges those after the first 5.
+// countMisclassified sends inserts for 10 s, and judges those after the first second, in which the volume of a flow builds up.
 func (p producer) countMisclassified(t *testing.T, service *Service) int64 {
 	var count atomic.Int64
 	var clients sync.WaitGroup
@@ -75,7 +75,7 @@ func (p producer) countMisclassified(t *testing.T, service *Service) int64 {
 					t.Error(err)
 					return
 				}
-				if admission.lane.isBulk != p.expectedIsBulk && time.Since(startTime) > 5*time.Second {
+				if admission.lane.isBulk != p.expectedIsBulk && time.Since(startTime) > time.Second {
 					count.Add(1)
 				}
 				time.Sleep(p.latency)

@@ -40,6 +40,14 @@ func requireSameMatches(t *testing.T, m *matcher, value []byte) {
 	if !slices.EqualFunc(actual, expected, slices.Equal) || m.match(value) != (expected != nil) {
 		t.Fatalf("pattern %q in %q: matches %v, expected %v", m.compiled, value, actual, expected)
 	}
+	expectedText := string(value)
+	if expected != nil {
+		start, end := expected[0][0], expected[0][1]
+		expectedText = expectedText[:start] + "<" + expectedText[start:end] + ">" + expectedText[end:]
+	}
+	if text := m.appendReplaced(nil, value, parseReplacement(`<\0>`), 1, new(matchBuffer)); string(text) != expectedText {
+		t.Fatalf("pattern %q in %q: a limit of 1 match gives %q, expected %q", m.compiled, value, text, expectedText)
+	}
 }
 
 func TestCancellableSearchFindsSameMatches(t *testing.T) {
