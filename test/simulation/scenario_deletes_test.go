@@ -21,7 +21,9 @@ var deleteScenarioMutations = []mutation{
 	{"late-commit-after-delete-is-replay", "late-commit-follows-delete", "is a duplicate of deleted rows", []edit{{
 		"protocol/replay/replay.go", " || block.HasContentID() && b.precedesDelete(index, table)", "",
 	}}},
-	{"forced-generation-reissues-deletes", "abandoned-delete-returns", "keeps the deleted row", []edit{{catalogChange, "table.reissueDeletes()", ""}}},
+	{"forced-generation-reissues-deletes", "abandoned-delete-returns", "keeps the deleted row", []edit{{
+		catalogChange, "table.reissueDeletes(change.ReopenedDeletes[definition.UUID])", "",
+	}}},
 	{"file-records-original-delete", "reissuing-generation-is-abandoned", "cannot be read", []edit{{
 		"protocol/deletion/deletion.go", "logged.Pending[count-1].Version", "logged.GetLastVersion()",
 	}}},
