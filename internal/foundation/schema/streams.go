@@ -6,6 +6,8 @@ type StreamCatalog struct {
 	HomeShardCount int
 	// Placements has only the streams that a statement or the balancer has named.
 	Placements map[string]StreamPlacement
+	// Owners has the ViewScope.Label of the view that has claimed each stream. Only Null tables that share their streams claim any.
+	Owners map[string]string
 	// ResumedVersion is the table version of the last RESUME STREAMS, or 0.
 	ResumedVersion uint64
 	// LastMoveVersion is the table version at which the last handover began, or 0.

@@ -36,7 +36,7 @@ func (s Shard) ListBackupRanges() (ranges []schema.StreamRange, _ error) {
 	return ranges, nil
 }
 
-// ListPlacementOperations returns the operations that give a new table the placements of catalog, without the handovers that have not ended.
+// ListPlacementOperations returns the operations that give a new table the placements and the owners of catalog, without the handovers that have not ended.
 func ListPlacementOperations(catalog schema.StreamCatalog) (operations []Operation) {
 	for _, name := range slices.Sorted(maps.Keys(catalog.Placements)) {
 		placement := catalog.Placements[name]
@@ -53,6 +53,9 @@ func ListPlacementOperations(catalog schema.StreamCatalog) (operations []Operati
 		for _, offsets := range placement.Doubled {
 			operations = append(operations, Operation{Kind: Double, Name: name, Offsets: offsets})
 		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(catalog.Owners)) {
+		operations = append(operations, Operation{Kind: Claim, Name: name, Owner: catalog.Owners[name]})
 	}
 	return operations
 }

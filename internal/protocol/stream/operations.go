@@ -26,11 +26,12 @@ const (
 	Double  OperationKind = "double"  // Records that two shards have consumed Offsets.
 	Resume  OperationKind = "resume"  // Ends the pauses of all streams.
 	Begin   OperationKind = "begin"   // Records Offsets.From as the FirstOffset. It needs clusterformat.Version5.
+	Claim   OperationKind = "claim"   // Sets the Owner of a stream. It needs clusterformat.Version5.
 )
 
 // IsKnown reports whether this release can apply an operation of the kind.
 func (k OperationKind) IsKnown() bool {
-	return slices.Contains([]OperationKind{Release, Bind, Skip, Assign, Double, Resume, Begin}, k)
+	return slices.Contains([]OperationKind{Release, Bind, Skip, Assign, Double, Resume, Begin, Claim}, k)
 }
 
 // Operation is one change of a schema.StreamCatalog.
@@ -39,7 +40,8 @@ type Operation struct {
 	Name    string             `json:"name,omitempty"`
 	Shard   int                `json:"shard,omitempty"`
 	Offsets schema.OffsetRange `json:"offsets,omitzero"`
-	Tag     uint32             `json:"tag,omitempty"` // The StartTag of a Bind.
+	Tag     uint32             `json:"tag,omitempty"`   // The StartTag of a Bind.
+	Owner   string             `json:"owner,omitempty"` // See schema.StreamCatalog.Owners.
 }
 
 // Apply returns catalog after operations, which have the table version version.
@@ -47,6 +49,11 @@ func Apply(catalog schema.StreamCatalog, version uint64, operations []Operation)
 	placements := make(map[string]schema.StreamPlacement, len(catalog.Placements))
 	maps.Copy(placements, catalog.Placements)
 	catalog.Placements = placements
+	if slices.ContainsFunc(operations, func(operation Operation) bool { return operation.Kind == Claim }) {
+		owners := make(map[string]string, len(catalog.Owners))
+		maps.Copy(owners, catalog.Owners)
+		catalog.Owners = owners
+	}
 	for _, operation := range operations {
 		placement := GetPlacement(catalog, operation.Name)
 		switch operation.Kind {
@@ -63,6 +70,9 @@ func Apply(catalog schema.StreamCatalog, version uint64, operations []Operation)
 			placement.Doubled = placement.Doubled.Add(operation.Offsets)
 		case Begin:
 			placement.FirstOffset = &operation.Offsets.From
+		case Claim:
+			catalog.Owners[operation.Name] = operation.Owner
+			continue
 		case Resume:
 			catalog.ResumedVersion, catalog.NeedsRepair = version, false
 			continue

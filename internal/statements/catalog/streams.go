@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"lodestone.example/lodestone.git/internal/foundation/clientconn"
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/stream"
@@ -47,6 +48,27 @@ func (c *Catalog) BindStreams(ctx context.Context, tableUUID string, snapshots m
 		return nil
 	}
 	return c.commitWithoutWaiting(ctx, nil, plan)
+}
+
+// ClaimStream precedes a batch of the stream name through a view of a Null table. See ddl.State.PlanStreamClaim.
+func (c *Catalog) ClaimStream(ctx context.Context, viewUUID, name string) error {
+	if c.config.FormatVersion.Get() < clusterformat.Version5 {
+		return nil
+	}
+	change, planError := c.GetState().PlanStreamClaim(viewUUID, name)
+	if change == nil && planError == nil {
+		return nil
+	}
+	err := c.commitWithoutWaiting(ctx, nil, func(state *ddl.State) *ddl.Change {
+		if change, planError = state.PlanStreamClaim(viewUUID, name); planError != nil {
+			return nil
+		}
+		return change
+	})
+	if err != nil { // No row has been sent, whatever the outcome of the claim.
+		return errcode.New(errcode.TableIsReadOnly, "the first batch of stream %q needs the catalog, and nothing was stored: %v", name, err)
+	}
+	return planError
 }
 
 // RecordKafkaPositions commits positions for a topic of a table. Like AlterStreams, it waits for no shard.

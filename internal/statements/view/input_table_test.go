@@ -88,6 +88,7 @@ func TestPrintedViewCanBeCreatedAgain(t *testing.T) {
 }
 
 // No record of version 4 says which of two Null tables has sent a stream, so their views cannot be given separate ones later.
+// It is correct that the second is refused, and does not take the stream of the first, also if it sends first after the finalization.
 func TestExpectedFailureNullTablesOfVersion4ShareStreams(t *testing.T) {
 	c := newTestCatalog(t)
 	c.formatVersion = clusterformat.Version4
@@ -103,5 +104,8 @@ func TestExpectedFailureNullTablesOfVersion4ShareStreams(t *testing.T) {
 	}
 	if first := getStoredName("first"); getStoredName("second") != first || getStoredName("later") == first {
 		t.Errorf("the stored names are %q, %q and %q, expected only the last to differ", first, getStoredName("second"), getStoredName("later"))
+	}
+	if change, err := c.state.PlanStreamClaim(c.getTable("second_view").Definition.UUID, "stream"); change == nil || err != nil {
+		t.Errorf("change %v and error %v, expected the claim of the known issue", change, err)
 	}
 }

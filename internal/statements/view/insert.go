@@ -81,6 +81,11 @@ func (i *Input) BeginInsert(ctx context.Context, options ingest.Options) (*inges
 		_, confirmError := i.confirmCurrent(ctx, err)
 		return nil, cmp.Or(confirmError, err)
 	}
+	if !options.Stream.IsZero() {
+		if err := i.Catalog.ClaimStream(ctx, i.Views[0].UUID, options.Stream.Name); err != nil {
+			return nil, err
+		}
+	}
 	options.Deduplicate = false // Different inserts can have equal results.
 	sink := &viewSink{ctx: ctx, input: i, mustBeEmpty: options.MustBeEmpty}
 	sourceOptions := options
