@@ -28,7 +28,9 @@ func (s *State) PlanStreamClaim(viewUUID, name string) (*Change, error) {
 		return nil, nil
 	}
 	_, others := s.listViewScopes(target.Definition)
-	others = slices.DeleteFunc(others, func(other schema.ViewScope) bool { return other.StreamPrefix != "" || other.SourceName == scope.SourceName })
+	others = slices.DeleteFunc(others, func(other schema.ViewScope) bool {
+		return other.StreamPrefix != "" || other.SourceName == scope.SourceName
+	})
 	if index := slices.IndexFunc(others, func(other schema.ViewScope) bool { return other.Label == owners[name] }); index >= 0 {
 		return nil, errcode.New(errcode.BadArguments, "stream %q belongs to the Null table %s, and nothing was stored. %s shares its streams in %s with that table, because "+
 			"their views are from before cluster format version 5. Use another stream name, or drop the view %s if its producer has moved to this table",
