@@ -27,9 +27,12 @@ import (
 
 const (
 	// conditionsDirectory is in the directory of a table.
-	conditionsDirectory     = "deletes"
-	conditionCallTimeout    = 5 * time.Second
-	conditionDiscardTimeout = time.Second
+	conditionsDirectory      = "deletes"
+	conditionCallTimeout     = 5 * time.Second
+	conditionDiscardTimeout  = time.Second
+	maxConditionDiscardDelay = 30 * time.Second
+	// A condition that the catalog lacks after runningStatementAge is reported, although its statement can still be running.
+	runningStatementAge = 10 * time.Second
 	// ConditionLifetime is how long a condition is kept although the catalog has no DELETE for it. The statement must end well before.
 	ConditionLifetime = 30 * time.Minute
 )
@@ -127,15 +130,34 @@ func (h *Host) StoreCondition(ctx context.Context, table *schema.Table, content 
 	return conditionstore.ComputeID(content), cmp.Or(errs...)
 }
 
-// DiscardCondition makes the replicas of table erase a condition whose statement cannot take effect any more. One that does not
-// answer erases it after ConditionLifetime.
+// DiscardCondition makes the replicas of table erase a condition whose statement cannot take effect any more. It asks one that does
+// not answer again in the background, until that would erase it by itself, after ConditionLifetime.
 func (h *Host) DiscardCondition(ctx context.Context, table *schema.Table, id string) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), conditionDiscardTimeout)
-	defer cancel()
 	nodes := slices.DeleteFunc(h.config.Topology.ListNodes(), func(node topology.Node) bool { return node.Shard > table.ShardCount })
-	wait.RunAll(len(nodes), len(nodes), func(index int) error {
-		_, err := conditionMethod.Call(ctx, h.config.PeerClient, nodes[index].Name, &conditionRequest{Table: table.UUID, ID: id, IsDiscarded: true})
-		return err
+	sendRequests := func(ctx context.Context) (isDone bool) {
+		ctx, cancel := context.WithTimeout(ctx, conditionDiscardTimeout)
+		defer cancel()
+		var remaining []topology.Node
+		for index, err := range wait.RunAll(len(nodes), len(nodes), func(index int) error {
+			_, err := conditionMethod.Call(ctx, h.config.PeerClient, nodes[index].Name, &conditionRequest{Table: table.UUID, ID: id, IsDiscarded: true})
+			return err
+		}) {
+			if err != nil {
+				remaining = append(remaining, nodes[index])
+			}
+		}
+		nodes = remaining
+		return nodes == nil
+	}
+	if sendRequests(context.WithoutCancel(ctx)) {
+		return
+	}
+	h.tasks.start(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, ConditionLifetime)
+		defer cancel()
+		for delay := conditionDiscardTimeout; wait.Sleep(ctx, delay) && !sendRequests(ctx); {
+			delay = min(2*delay, maxConditionDiscardDelay)
+		}
 	})
 }
 

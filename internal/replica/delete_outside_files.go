@@ -121,8 +121,10 @@ func (h *Host) ListDeletes(tableUUID string, deletes []schema.Delete, finishedVe
 		if record, hasKeptRows := g.failedRows.find(d.ConditionID, 0); hasKeptRows && status.Failure == "" {
 			status.Failure, status.FailureTime = record.describeKeptRows(), time.Unix(record.UnixTime, 0)
 		}
-		if status.IsFinished && d.Expiry == nil && status.Failure == "" && !unlistedTime.IsZero() && unlistedTime.Unix() <= d.UnixTime {
-			status.FailureTime, status.Failure = unlistedTime, "this node has the condition of an earlier DELETE that has not taken effect, until "+
+		// The condition of an earlier attempt can arrive after d was planned, as at a node that was paused.
+		hasOtherCondition := !unlistedTime.IsZero() && (unlistedTime.Unix() <= d.UnixTime || time.Since(unlistedTime) > runningStatementAge)
+		if status.IsFinished && d.Expiry == nil && status.Failure == "" && hasOtherCondition {
+			status.FailureTime, status.Failure = unlistedTime, "this node has the condition of another DELETE that has not taken effect, until "+
 				unlistedTime.Add(ConditionLifetime).UTC().Format(time.DateTime)+" UTC"
 		}
 		statuses = append(statuses, status)

@@ -119,7 +119,7 @@ func (g *group) createStaleSnapshot(options part.ReadOptions, selection *partiti
 		table = new(*table)
 		table.LastDropVersion = missed.version
 	}
-	snapshot, err := g.createSnapshotAfterDrops(manifest.Position{}, part.ReadOptions{MaximumIndex: options.MaximumIndex}, selection, true, missed)
+	snapshot, err := g.createSnapshotAfterDrops(manifest.Position{}, part.ReadOptions{MaximumIndex: options.MaximumIndex, SelectsRejected: options.SelectsRejected}, selection, true, missed)
 	if err == nil {
 		snapshot.Table, snapshot.Deletes = table, g.createDeletes(table)
 	}
@@ -209,7 +209,7 @@ func (g *group) createSnapshotAfterDrops(position manifest.Position, options par
 	default:
 		versions = g.acquirePartitions(index, options.IncludeDetached)
 	}
-	if missed != nil {
+	if missed != nil && !options.SelectsRejected {
 		versions, isPartial = g.applyMissedDrops(missed, versions, index), true
 	}
 	snapshot.Partitions = make([]*part.Partition, len(versions))

@@ -154,3 +154,19 @@ func TestMissingKeysAllowStaleReadOnlyWithoutMissedDDL(t *testing.T) {
 	store.SetMissedDDLCheck(func(context.Context) bool { return false })
 	waitForStaleRead(t, s)
 }
+
+func TestStaleReadOfRejectedInsertsHasNoRowOfTable(t *testing.T) {
+	t.Parallel()
+	s := shardtest.New(t, shardtest.StartEtcd(t), "main")
+	s.Create()
+	s.Insert(0)
+	s.Sync()
+	s.Stop(1, 2)
+	for _, selectsRejected := range []bool{false, true} {
+		snapshot, err := s.Replicas[0].Host.OpenSnapshot(t.Context(), shardtest.Table.UUID, part.ReadOptions{AllowStale: true, SelectsRejected: selectsRejected})
+		require.NoError(t, err)
+		if snapshot.Release(); !snapshot.Stale || (len(snapshot.Partitions) == 0) != selectsRejected {
+			t.Errorf("SelectsRejected %t: %d partitions, and Stale is %t", selectsRejected, len(snapshot.Partitions), snapshot.Stale)
+		}
+	}
+}

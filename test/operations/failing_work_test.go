@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,7 +28,6 @@ func TestFailingWorkOfNodeLowersHealthUntilItSucceeds(t *testing.T) {
 		f.waitForStatus("the node is healthy, apart from its work", func(status admin.ClusterStatus) bool { return len(status.Problems) <= 1 })
 		node.Query(t, c.statement)
 		f.waitForStatus("the status names the work and its cause", func(status admin.ClusterStatus) bool {
-			node.Query(t, "SELECT 1")
 			return status.Health == admin.Degraded && slices.ContainsFunc(status.Problems, func(problem admin.Problem) bool {
 				return problem.Node == node.Name && strings.Contains(problem.Description, c.effect) && strings.Contains(problem.Description, "not a directory")
 			})
@@ -36,4 +36,20 @@ func TestFailingWorkOfNodeLowersHealthUntilItSucceeds(t *testing.T) {
 		f.waitForHealth(admin.Healthy)
 	}
 	f.verifyContent()
+}
+
+func TestFailingProjectionIsNamedWithoutValuesOfItsRow(t *testing.T) {
+	const value = "erased-person"
+	f := startFixture(t, localcluster.Options{})
+	node := f.Nodes[0]
+	node.Query(t, "CREATE TABLE notes (text String) ORDER BY text")
+	node.Query(t, "INSERT INTO notes SELECT if(number = 0, '"+value+"', '2027-01-01') FROM numbers(100000)")
+	node.Query(t, "ALTER TABLE notes ADD PROJECTION days (SELECT toDate(text), count() GROUP BY toDate(text))")
+	status := f.waitForHealth(admin.Degraded)
+	require.Contains(t, status.Problems[0].Description, "days of table default.notes")
+	if text := fmt.Sprint(status.Problems) + node.ReadLogTail(1000); strings.Contains(text, value) {
+		t.Errorf("the status or the log has a value of the row: %s", text)
+	}
+	node.Query(t, "DELETE FROM notes WHERE length(text) > 10")
+	f.waitForHealth(admin.Healthy)
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/takeover"
 	"lodestone.example/lodestone.git/internal/replica"
@@ -62,7 +63,7 @@ func (e *Engine) RunArchives(ctx context.Context, delayedExpiries <-chan string)
 			}
 			if err := e.runDueArchive(ctx, source, clocks[source.UUID], rank, source.UUID == delayedUUID); err != nil && ctx.Err() == nil {
 				e.config.Logger.Warn("the materialized views cannot store their rows yet, so the TTL keeps the newer inserts",
-					"table", ddl.GetName(source).String(), "error", err)
+					"table", ddl.GetName(source).String(), "error", errcode.HideValues(err))
 			}
 		}
 	}
@@ -87,7 +88,7 @@ func (e *Engine) runDueArchive(ctx context.Context, source *schema.Table, clock 
 		}
 		defer e.beginDuty(duty)()
 		err := e.finishArchive(ctx, source.UUID)
-		e.config.Host.ReportWork(source.UUID, archiveWork, err)
+		e.config.Host.ReportWork(source.UUID, archiveWork, errcode.HideValues(err))
 		return err
 	case pendingVersion != 0 || sealVersion != 0:
 	case isExpiryDelayed && now.Sub(clock.archiveTime) >= clock.expiryInterval:

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/sql"
 )
 
@@ -12,7 +13,7 @@ func (x *execution) logRemovals(statement sql.Statement, err error) {
 	logRemoval := func(operation string, attributes ...any) {
 		attributes = append(attributes, "operation", operation, "user", x.session.User.Name, "client", x.session.ClientAddress)
 		if err != nil {
-			attributes = append(attributes, "error", err)
+			attributes = append(attributes, "error", errcode.HideValues(err))
 		}
 		x.config.Logger.Warn("ran a statement that removes data", attributes...)
 	}

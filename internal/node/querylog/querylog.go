@@ -113,7 +113,7 @@ func (l *Log) Add(record Record) bool {
 func (l *Log) Run(ctx context.Context, logger *slog.Logger, reportResult func(error)) {
 	ticker := time.NewTicker(flushInterval)
 	defer ticker.Stop()
-	for hasFailed := false; ctx.Err() == nil; {
+	for hasFailed, isFailing := false, false; ctx.Err() == nil; {
 		select {
 		case <-ticker.C:
 		case <-l.flushRequests:
@@ -121,7 +121,11 @@ func (l *Log) Run(ctx context.Context, logger *slog.Logger, reportResult func(er
 		}
 		l.fileMutex.Lock()
 		err := l.flush()
+		if err == nil && isFailing { // A flush without records proves nothing.
+			err = l.appendLines(filepath.Join(l.directory, seriesNames[0]), nil)
+		}
 		l.fileMutex.Unlock()
+		isFailing = err != nil
 		if reportResult(err); err != nil && !hasFailed {
 			hasFailed = true
 			logger.Warn("system.query_log lacks records that could not be written; this is logged once", "error", err)

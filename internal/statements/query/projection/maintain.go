@@ -39,6 +39,7 @@ type schedule struct {
 	source               *part.Partition // The version at the last round.
 	changeTime, failTime time.Time
 	failure              error
+	deleteVersion        uint64 // Of the table at the last round.
 }
 
 // Run keeps the caches current until ctx ends. It passes the result of each round to reportResult.
@@ -85,12 +86,15 @@ func (s *Store) runRound(ctx context.Context, isSelected func(*plan.Projection) 
 			continue
 		}
 		hasWork, buildError := s.buildCache(ctx, c, isForced)
-		isPending, err = isPending || hasWork, errors.Join(err, buildError)
 		s.mutex.Lock()
 		if c.failure = ""; buildError != nil {
 			c.failure = buildError.Error()
 		}
 		s.mutex.Unlock()
+		if buildError != nil && !isForced {
+			buildError = fmt.Errorf("%s of table %s: %w", c.projection.Name, c.projection.Source.Table.Name, errcode.HideValues(buildError))
+		}
+		isPending, err = isPending || hasWork, errors.Join(err, buildError)
 	}
 	return isPending && ctx.Err() == nil, cmp.Or(ctx.Err(), err)
 }
@@ -122,15 +126,17 @@ func (s *Store) buildCache(ctx context.Context, c *cache, isForced bool) (isPend
 			return true, err
 		}
 		timing := cmp.Or(c.schedules[partition.ID], &schedule{})
-		if c.schedules[partition.ID] = timing; timing.source != partition {
+		c.schedules[partition.ID] = timing
+		hasNewDelete := timing.deleteVersion != snapshot.Table.Deletes.GetLastVersion() // The row that has failed can be deleted.
+		if timing.deleteVersion = snapshot.Table.Deletes.GetLastVersion(); timing.source != partition {
 			timing.source, timing.changeTime = partition, time.Now()
 		}
-		if isForced || timing.failure == nil || errors.Is(timing.failure, errIncomplete) || time.Since(timing.failTime) > failureBackoff {
+		if isForced || hasNewDelete || timing.failure == nil || errors.Is(timing.failure, errIncomplete) || time.Since(timing.failTime) > failureBackoff {
 			var hasWork bool
 			hasWork, timing.failure = s.buildPartition(ctx, c, snapshot, partition, isForced || time.Since(timing.changeTime) > idleDuration)
 			isPending, timing.failTime = isPending || hasWork, time.Now()
 			if timing.failure != nil && !errors.Is(timing.failure, errIncomplete) && ctx.Err() == nil {
-				s.config.Logger.Warn("build a projection", "table", table.Name.String(), "projection", c.projection.Name, "partition", partition.ID, "error", timing.failure)
+				s.config.Logger.Warn("build a projection", "table", table.Name.String(), "projection", c.projection.Name, "partition", partition.ID, "error", errcode.HideValues(timing.failure))
 			}
 		}
 		if err == nil && timing.failure != nil {
