@@ -14,3 +14,6 @@ The archive of a million rows for each of 32 views took its node to 780 MiB, wit
 **Not built.** A `DELETE` could spare the inserts after its archive, as an expiry does, and then need no seal and refuse no insert. Salvage, the records in backups and the deduplication window all take the version of a `DELETE` for its boundary, so each would need a second one.
 
 **Tests.** `TestInterruptedArchiveCountsOnce` shows that no view waits for an earlier one. It asserts no duration.
+
+**A regression of that fix,** found by a tester on real processes: 32 views of 500,000 groups took a node of 384 MiB to 763, and their inserts refused each other. A node now writes one view at once for each 192 MiB of `limits.memory_mib`,
+for all sources together and up to 32, and also repeats alone one that gets code 202. `TestConcurrentViewWritesFollowMemory` has only that number; the memory was checked by the script of the tester.

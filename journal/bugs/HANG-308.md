@@ -11,3 +11,6 @@
 **Cost.** If the first node is down, a seal lasts 22 s instead of 20, and 2 s more for each further candidate that is down.
 
 **Tests.** `TestSealIsRemovedWithoutFirstShard`, `TestDeleteIsRecordedWithoutFirstShard`, `TestAbandonedArchiveIsAttemptedWithoutFirstNode` and `TestReplacePartition/interruption`.
+
+**A gap of that fix,** found by a tester on real processes: with one link of the first node dropping packets, a delete needed 13 to over 100 s. That node's failing attempts ran 80% of the time, and so kept the duty from the others.
+The repeat of a failed attempt no longer counts as progress: `TestRepeatOfFailedAttemptDoesNotKeepDuty`.

@@ -100,6 +100,14 @@ func (e *Engine) joinArchiveWrite(ctx context.Context, request *maintenanceReque
 	}
 }
 
+// queryBytesPerViewWrite is the query memory of a node that gives it one slot of viewWriteSlots. The insert of an archive waits for
+// no admission, and the writer of a large one has about 14 MiB of buffers that no budget counts.
+const queryBytesPerViewWrite = 64 << 20
+
+func countViewWriteSlots(queryBytes int64) int64 {
+	return min(max(queryBytes/queryBytesPerViewWrite, 1), maximumConcurrentViews)
+}
+
 // writeArchive stores the rows of the pending archive for this node's shard.
 func (e *Engine) writeArchive(ctx context.Context, request *maintenanceRequest) error {
 	state, source, err := e.waitForArchiveState(ctx, request)
@@ -108,13 +116,17 @@ func (e *Engine) writeArchive(ctx context.Context, request *maintenanceRequest) 
 	}
 	rollups := slices.DeleteFunc(slices.Clone(source.Rollups), func(r schema.Rollup) bool { return r.PendingVersion != request.TableVersion })
 	write := func(index int) error {
+		if err := e.viewWriteSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer e.viewWriteSlots.Release(1)
 		return errcode.CatchPanic("an archive", func() error {
 			return e.writeViewArchive(ctx, state.FindTableByUUID(rollups[index].TargetUUID).Definition, rollups[index])
 		})
 	}
 	errs := wait.RunAll(maximumConcurrentViews, len(rollups), write)
 	for index, err := range errs {
-		if len(rollups) > 1 && errcode.Is(err, errcode.MemoryLimitExceeded) { // It can fit without the other views.
+		if len(rollups) > 1 && (errcode.Is(err, errcode.MemoryLimitExceeded) || errcode.Is(err, errcode.TooManySimultaneousQueries)) { // It can fit without the other views.
 			errs[index] = write(index)
 		}
 	}

@@ -54,6 +54,7 @@ func (e *Engine) RunArchives(ctx context.Context, delayedExpiries <-chan string)
 		for _, source := range state.ListStoredTables() {
 			if source.GetPendingVersion() == 0 {
 				e.config.Host.ReportWork(source.UUID, archiveWork, nil)
+				e.recordDutyResult(longDuty{archiveDuty, source.UUID}, nil)
 			}
 			if !source.IsRollupSource() {
 				continue
@@ -89,6 +90,7 @@ func (e *Engine) runDueArchive(ctx context.Context, source *schema.Table, clock 
 		defer e.beginDuty(duty)()
 		err := e.finishArchive(ctx, source.UUID)
 		e.config.Host.ReportWork(source.UUID, archiveWork, errcode.HideValues(err))
+		e.recordDutyResult(duty, err)
 		return err
 	case pendingVersion != 0 || sealVersion != 0:
 	case isExpiryDelayed && now.Sub(clock.archiveTime) >= clock.expiryInterval:

@@ -43,6 +43,7 @@ func (e *Engine) RunDeletes(ctx context.Context) {
 			if table.Deletes.Pending == nil {
 				e.deleteFailures.Delete(table.UUID)
 				e.deleteClocks.Delete(table.UUID)
+				e.recordDutyResult(longDuty{deletesDuty, table.UUID}, nil)
 				e.config.Host.ReportWork(table.UUID, finishWork, nil)
 			} else if _, isRunning := running.LoadOrStore(table.UUID, nil); !isRunning {
 				attempts.Go(func() {
@@ -80,11 +81,12 @@ func (e *Engine) attemptFinish(ctx context.Context, table *schema.Table) error {
 	if endDuty, isDue := e.beginDeletesDuty(ctx, table); isDue {
 		defer endDuty()
 		err := e.finishDeletes(ctx, table, e.selectFinishVersion(ctx, table))
-		if ctx.Err() == nil {
-			e.config.Host.ReportWork(table.UUID, finishWork, err)
-		} else { // The timeout only ends the wait for a long rewrite.
-			e.config.Host.ReportWork(table.UUID, finishWork, nil)
+		failure := err
+		if ctx.Err() != nil { // The timeout only ends the wait for a long rewrite.
+			failure = nil
 		}
+		e.config.Host.ReportWork(table.UUID, finishWork, failure)
+		e.recordDutyResult(longDuty{deletesDuty, table.UUID}, failure)
 		return err
 	}
 	callContext, cancel := context.WithTimeout(ctx, deleteAttemptTimeout)

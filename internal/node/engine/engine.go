@@ -75,12 +75,16 @@ type Engine struct {
 	backupStatements sync.Map
 	// archiveWrites lets the nodes that finish a slow archive share one attempt.
 	archiveWrites singleflight.Group
+	// viewWriteSlots has one slot for each view whose archive this node may write at once, for all sources.
+	viewWriteSlots *semaphore.Weighted
 	// deleteFailures maps the UUID of a table with unfinished deletes to a deleteFailure.
 	deleteFailures sync.Map
 	// deleteClocks maps the same UUIDs to a *takeover.Clock[uint64], by the finished version.
 	deleteClocks sync.Map
 	// runningDuties has a longDuty as a key while this node performs it.
 	runningDuties sync.Map
+	// failedDuties has a longDuty as a key while this node's last attempt has failed.
+	failedDuties sync.Map
 	// loggedDeleteVersions maps the UUID of a table to the version of the last DELETE for which hideLoggedValues has run.
 	loggedDeleteVersions sync.Map
 	rowCheckSlots        *semaphore.Weighted
@@ -90,6 +94,7 @@ type Engine struct {
 // New returns an engine and registers its handlers with config.PeerServer.
 func New(config Config) *Engine {
 	e := &Engine{config: config, rowCheckSlots: semaphore.NewWeighted(maximumRowChecks)}
+	e.viewWriteSlots = semaphore.NewWeighted(countViewWriteSlots(config.QueryMemoryLimitBytes))
 	e.node, _ = config.Topology.FindNode(config.NodeName)
 	e.systemTables = e.defineSystemTables()
 	e.executor = query.New(query.Config{

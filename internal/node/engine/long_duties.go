@@ -10,8 +10,8 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/peer"
 )
 
-// This file applies package takeover to the duties of which one attempt can outlast many steps. A running attempt counts as progress.
-// Otherwise every candidate would join a long archive, and repeat its work.
+// This file applies package takeover to the duties of which one attempt can outlast many steps. A running attempt counts as progress,
+// or every candidate would join a long archive, and repeat its work. The repeat of a failed attempt does not: its node can lack a link.
 
 const (
 	longDutyStep    = 5 * time.Second
@@ -24,12 +24,20 @@ const (
 // longDuty identifies a duty on one table.
 type longDuty struct{ Kind, TableUUID string }
 
-// isDutyRunningMethod reports whether the node is between beginDuty and its end.
+// isDutyRunningMethod reports whether the node is between beginDuty and its end, and its last attempt has not failed.
 var isDutyRunningMethod = peer.NewMethod[longDuty, bool]("engine.isDutyRunning")
 
 func (e *Engine) handleIsDutyRunning(_ context.Context, duty *longDuty) (*bool, error) {
 	_, isRunning := e.runningDuties.Load(*duty)
-	return &isRunning, nil
+	_, hasFailed := e.failedDuties.Load(*duty)
+	return new(isRunning && !hasFailed), nil
+}
+
+// recordDutyResult follows an attempt. A timeout only ends the wait for long work, and must be passed as nil.
+func (e *Engine) recordDutyResult(duty longDuty, err error) {
+	if e.failedDuties.Delete(duty); err != nil {
+		e.failedDuties.Store(duty, nil)
+	}
 }
 
 // beginDuty precedes an attempt. A node runs at most one of each duty at a time.
