@@ -47,7 +47,7 @@ The last form runs the clients against a cluster whose machines someone else bre
 | A dry run makes the same decision | protocol.md | Both succeed, adopt the same position and give up as many rows. Fewer are allowed if some are in a partition that can be dropped or expire meanwhile. |
 | Drops, detaches and column changes hold on every branch | protocol.md | Each disaster has a table with random statements before, during and after the damage. Every replica must return the exact rows, also after all partitions are attached. |
 | No shard depends on another | catalog.md | While one is down, every other node saves an insert. With three shards, it goes into a table that is created then. |
-| A TTL drops only expired rows, for good | statements.md | An eighth of the batches has rows that expire 0 to 49 s after the time of their partition. All rules apply until then. Once an answer lacks them, no later one has them, unless an insert was slow or a fork of its shard came between. At the end, every fully expired partition is gone. |
+| A TTL drops only expired rows, for good | statements.md | An eighth of the batches has rows that expire 0 to 49 s after the time of their partition. All rules apply until then. Once an answer lacks them after a success, no later one has them, unless a fork or a loss of journals in its shard came between. At the end, every fully expired partition is gone. |
 | A delete removes the matching rows of earlier inserts, no others, and for good | deletes.md | Half of each batch belongs to one of eight users, who are deleted in turn while batches are retried. Half of the reads use a projection. Only a retry of an insert that a forced restore gave up, or the replay of one held as `deleted`, may store them again. At the end every delete is done. |
 | A backup has whole inserts, each once | runbook.md, statements.md | A replica is frozen under inserts. The copy is loaded into the full table, and again after `TRUNCATE`. The result is checked as a read at the time of the freeze. |
 | `RESTORE` returns what `BACKUP` has seen, without later deletes | backups.md | The tables of tokens, streams, deletes and a view are copied in turn under faults, most with a base. A read of the copy is checked as a read that began with the `BACKUP`. Retries change nothing in it, and it has the records of exactly its consumed offsets. |
@@ -221,7 +221,7 @@ Each row has a recorded history in the unit tests that the check now rejects.
 | Any stale read; any retryable reply to DDL as an unknown outcome | See the promises. |
 | Old disks and old registries never shared a round. | They do. |
 
-An insert slower than 300 ms can still bring expired rows back, as guarantees.md says.
+An insert slower than 300 ms could then still bring expired rows back. That was fixed, and [its exception is gone](bugs/TEST-204.md).
 
 Three first versions were wrong, and were changed after they failed:
 

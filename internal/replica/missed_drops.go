@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/growth"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -26,6 +27,9 @@ type missedDrops struct {
 // findMissedDrops returns nil unless the log lacks the drop at options.LastDropVersion, and this replica can show it. It runs under the mutex.
 func (g *group) findMissedDrops(options part.ReadOptions) (*missedDrops, error) {
 	state, committed, plannedDropVersion := g.machine.Manifest(), g.machine.GetTable(), options.LastDropVersion
+	if err := growth.CheckStaleRead(state, committed); err != nil && plannedDropVersion != 0 { // No list of drops describes a loss.
+		return nil, err
+	}
 	if g.table == nil || plannedDropVersion <= g.table.LastDropVersion || committed == nil || committed.Version < plannedDropVersion ||
 		committed.GetGenerationID() != state.GenerationID || committed.OperationsAfter > state.Version {
 		return nil, nil

@@ -10,3 +10,6 @@ because that of a clone looks the same. The shard rightly waited for the replica
 **Options.** The operator could pass the flag whenever the status asks for it. A group that asks wrongly would then converge, and the check would miss that. So the operator derives the case from the journals and the registry.
 
 **Tests.** The scenario `interrupted-second-fork-beside-old-disk`, which checks that the group waits for that replica, and does not converge with the earlier operator; and `TestRegressionGrowthSchedule`.
+
+**A second reader** compared `resemblesClone` with that row and with `isRegistryContradicted`. The operator omitted one of its conditions, that the registry lacks the *newest* journaled entry, so it could pass a flag that the group must not need.
+It now checks that too. The scenario fails with 3 of 3 seeds without the operator's rule. The seed no longer does, because later changes have shifted its schedule.

@@ -13,4 +13,4 @@ reads lacked acknowledged inserts, or ones that an earlier read had. The one tha
 The fix stays, because the absence ends and `status` reports it, whereas the doubled token was silent and permanent. Reads are now refused while salvage has those rows.
 
 **Tests.** `TestSecondForcedRestoreListsMovedTokens`; the scenario `second-fork-of-former-home`, and the mutation `growth-kept-parts`. The oracle's `hasRevisedAnswer` no longer excuses an operator
-who has kept parts. It still excuses a stale read of an abandoned or undecided history.
+who has kept parts. The stale reads that it still excused were [WRONG-840](WRONG-840.md).

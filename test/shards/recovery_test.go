@@ -132,6 +132,29 @@ func startWithLostTokens(t *testing.T, count int) (f *fixture, replicas []*clust
 	return f, replicas, ids
 }
 
+// The only running replica of shard 3 has the abandoned branch, and so a token whose retry shard 4 has stored.
+func TestStaleReadOfAbandonedBranchDoesNotDoubleMovedToken(t *testing.T) {
+	f, replicas, _ := startWithLostTokens(t, 1)
+	clustertest.KillNodes(replicas[1:]...)
+	clustertest.StartNodes(t, replicas[0])
+	const count, allowsStale = "SELECT count() FROM events", " SETTINGS fallback_to_stale_replicas_for_distributed_queries = 1"
+	clustertest.WaitUntil(t, "the abandoned branch refuses the read", func() error {
+		result, err := f.node.Execute(t, client.Request{Query: count + allowsStale})
+		if err == nil {
+			t.Fatalf("%s rows, expected a refusal", result.Text())
+		}
+		if strings.Contains(err.Error(), "lacks a forced restore") {
+			return nil
+		}
+		return err
+	})
+	if actual := replicas[0].Query(t, count+allowsStale+", read_scope = 'replica'"); actual != "2" {
+		t.Errorf("%s has %s rows, expected the 2 of the insert", replicas[0].Name, actual)
+	}
+	clustertest.StartNodes(t, replicas[1:]...)
+	f.requireResult(count+allowsStale, "2")
+}
+
 // syncBesideHeldInserts waits until every node is in sync or holds inserts, and then for expectedStatus.
 func (f *fixture) syncBesideHeldInserts(expectedStatus string) {
 	f.t.Helper()

@@ -169,22 +169,27 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 	return g.chooseForcedBranch(command)
 }
 
-// resemblesClone reports whether image has only epoch starts after the epochs of the journals, and lacks the last entries of two journals.
-// docs/protocol.md says that such a registry counts as wiped.
+// resemblesClone reports whether image has only epoch starts after the epochs of the journals, and lacks the last entries of two journals,
+// including the newest. docs/protocol.md says that such a registry counts as wiped.
 func (g *group) resemblesClone(image *registry.Image) bool {
 	state, err := image.GetManifest()
 	if err != nil {
 		return false
 	}
-	lackedCount, newestEpoch := 0, manifest.Epoch(0)
+	lackedCount, newest := 0, manifest.Position{}
 	for _, n := range g.nodes {
 		last := n.machine.GetVoteReport().Last
-		if newestEpoch = max(newestEpoch, last.Epoch); !state.Contains(last) {
+		if last.Compare(newest) > 0 {
+			newest = last
+		}
+		if !state.Contains(last) {
 			lackedCount++
 		}
 	}
-	isLaterCommit := func(entry *manifest.Entry) bool { return entry.Position.Epoch > newestEpoch && entry.EpochStart == nil }
-	return lackedCount >= 2 && state.Head.Position.Epoch > newestEpoch && !slices.ContainsFunc(image.Entries, isLaterCommit)
+	isLaterCommit := func(entry *manifest.Entry) bool {
+		return entry.Position.Epoch > newest.Epoch && entry.EpochStart == nil
+	}
+	return lackedCount >= 2 && !state.Contains(newest) && state.Head.Position.Epoch > newest.Epoch && !slices.ContainsFunc(image.Entries, isLaterCommit)
 }
 
 // findReplacedDisks returns the replicas that the group waits for, and for which the newest journal names another disk.

@@ -17,6 +17,8 @@ var growthScenarios = []scenario{
 	{name: "salvage-of-moved-token", holdsInserts: true, run: runSalvageOfMovedToken},
 	{name: "late-disk-of-added-shard", holdsInserts: true, run: runLateDiskOfAddedShard},
 	{name: "second-fork-of-former-home", holdsInserts: true, destroysRows: true, run: runSecondForkOfFormerHome},
+	{name: "reads-beside-abandoned-branch", holdsInserts: true, run: runReadsBesideAbandonedBranch},
+	{name: "stale-read-of-unproven-parts", holdsInserts: true, destroysRows: true, run: runStaleReadOfUnprovenParts},
 }
 
 const (
@@ -41,6 +43,8 @@ var growthMutations = []mutation{
 	{"growth-second-fork", "second-fork-of-former-home", inTwoHomes, []edit{{"protocol/inventory/unproven.go", "state.LacksRecordedLoss(table) && mayLackDrops", "false"}}},
 	{"growth-kept-parts", "second-fork-of-former-home", inTwoHomes, []edit{{"protocol/inventory/unproven.go", " || c.KeepsOthers && part.NeedsSalvage", ""}}},
 	{"growth-loss-record", "second-fork-of-former-home", inTwoHomes, []edit{{"protocol/reservation/roles.go", " || !shard.State.HasLoss() {", " || true {"}}},
+	{"growth-loss-fences-reads", "reads-beside-abandoned-branch", inTwoHomes, []edit{{catalogDirectory + "ddl/loss.go", "if record.FencesReads {", "if false {"}}},
+	{"growth-loss-fences-unproven-parts", "stale-read-of-unproven-parts", inTwoHomes, []edit{{catalogDirectory + "ddl/loss.go", "if record.FencesReads {", "if false {"}}},
 	{"growth-replay", "salvage-of-moved-token", inTwoHomes, []edit{{growthPath, "return slices.Delete(homes, index, index+1)", "return nil"}}},
 }
 
@@ -182,5 +186,42 @@ func runSecondForkOfFormerHome(s *script, r1, r2, r3 *node) {
 	s.setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r3.replica), Choice: keepUnproven}, r2)
 	s.elect(r2, r1)
 	s.setCommand(nil, r2)
+	s.restartWithDisk(r3, newDisk())
+}
+
+// readWithAddedShard reads shard 1 at n and shard 2 at its leader, for a stale query that is planned at planned.
+func (s *script) readWithAddedShard(n *node, planned *catalogVersion) {
+	stale := s.newQuery(planned, true)
+	stale.readReplica(n)
+	stale.readReplica(s.groups[1].nodes[s.groups[1].clients.leader])
+}
+
+// The holder returns and reaches no peer. One query is planned before the loss is recorded, and one after the retry.
+func runReadsBesideAbandonedBranch(s *script, r1, r2, r3 *node) {
+	moved := s.loseMovedTokens(1, r1, r2, r3)[0]
+	earlier := r2.disk.catalog
+	s.retryToken(moved)
+	s.isolate(r2)
+	r2.start()
+	s.runFor(deliveryTime)
+	s.readWithAddedShard(r2, earlier)
+	s.readWithAddedShard(r2, s.catalog.committed)
+	s.connectAll()
+}
+
+// A second forced restore adopts the abandoned history, and is read until the operator has decided about its parts.
+func runStaleReadOfUnprovenParts(s *script, r1, r2, r3 *node) {
+	s.retryToken(s.loseMovedTokens(1, r1, r2, r3)[0])
+	s.isChoiceScripted = true
+	r3.crash()
+	s.wipeRegistry("")
+	s.restartWithDisk(r1, newDisk())
+	r2.start()
+	command := replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r3.replica)}
+	s.setCommand(&command, r2)
+	s.waitFor("the parts are unproven", func() bool { return s.findUndecidedLeader() != nil })
+	s.readWithAddedShard(r2, s.catalog.committed)
+	s.setCommand(nil, r2)
+	s.isChoiceScripted = false
 	s.restartWithDisk(r3, newDisk())
 }

@@ -81,15 +81,25 @@ func RecordOperations(table *schema.Table, operations []manifest.PartitionOperat
 }
 
 // CheckRead refuses to read a shard that has logged the definition logged, for a query that was planned with another last drop.
-// After a drop, the retry of a token goes to its present home, so the query could otherwise count it in two shards.
+// After a drop or a forced restore, the retry of a token goes to its present home, so the query could otherwise count it in two shards.
 func CheckRead(plannedDropVersion uint64, logged *schema.Table) error {
 	switch {
 	case plannedDropVersion < logged.LastDropVersion:
-		return errcode.New(errcode.MetadataMismatch, "the query was planned before the drop of a partition at version %d of table %s; retry the query",
+		return errcode.New(errcode.MetadataMismatch, "the query was planned before the drop of a partition, or the forced restore, at version %d of table %s; retry the query",
 			logged.LastDropVersion, logged.GetQualifiedName())
 	case plannedDropVersion > logged.LastDropVersion:
-		return errcode.New(errcode.AllReplicasAreStale, "the replica has not logged the drop of a partition at version %d of table %s",
+		return errcode.New(errcode.AllReplicasAreStale, "the replica has not logged the drop of a partition, or the forced restore, at version %d of table %s",
 			plannedDropVersion, logged.GetQualifiedName())
+	}
+	return nil
+}
+
+// CheckStaleRead refuses a stale read of several shards from a replica whose history lacks a loss that table has recorded.
+// It can have a token that another home has stored since.
+func CheckStaleRead(state *manifest.Manifest, table *manifest.Table) error {
+	if table != nil && state.LacksRecordedLoss(table) {
+		return errcode.New(errcode.AllReplicasAreStale, "the replica lacks a forced restore of its shard, which has reached position %s, so it can have rows that another shard has stored again",
+			table.LossPosition)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package ddl
 import (
 	"maps"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/sql"
 )
@@ -13,11 +14,14 @@ type RecordLoss struct {
 	TableUUID   string            `json:"table_uuid"`
 	Shard       int               `json:"shard"`
 	Position    manifest.Position `json:"position"`
+	// FencesReads makes the record the table's LastDropVersion: like a drop, a loss lets a token move to another home. It needs clusterformat.Version5.
+	FencesReads bool `json:"fences_reads,omitempty"`
 }
 
 func (p *planner) recordLoss(record *RecordLoss) {
 	if table := p.state.FindTableByUUID(record.TableUUID); table != nil && table.LossPositions[record.Shard] != record.Position {
-		p.change.Loss = record
+		p.change.Loss = new(*record)
+		p.change.Loss.FencesReads = p.FormatVersion.Get() >= clusterformat.Version5
 		p.describeEffect("(shard %d of %s continues after a forced restore)", record.Shard, GetName(table.Definition))
 	}
 }
@@ -25,4 +29,7 @@ func (p *planner) recordLoss(record *RecordLoss) {
 func (t *Table) applyLoss(record *RecordLoss) {
 	t.Definition.Version, t.LossPositions = t.getLastUsedVersion()+1, maps.Collect(maps.All(t.LossPositions))
 	t.LossPositions[record.Shard] = record.Position
+	if record.FencesReads {
+		t.Definition.LastDropVersion = t.Definition.Version
+	}
 }
