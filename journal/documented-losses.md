@@ -13,7 +13,7 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [LOSS-18](bugs/LOSS-18.md) | After a wipe, two replicas start on old copies of their disks while the third is behind. Later inserts are lost. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** from a restart after a wipe. A witness in another shard was not built. | `TestEmptyOrOldDiskDoesNotOutvoteHolder` for the case with an empty disk |
 | [LOSS-202](bugs/LOSS-202.md) | The older of two processes of a node prevails once etcd has forgotten it, and acts like an old disk. | **Partly.** It remains for a replacement on a copy of the disk, if one peer was cut off throughout. | `TestFrozenProcessExitsAfterWipeAndRestartOfShard`, `TestExpectedFailurePeerThatMissedReplacementCountsFrozenProcess` |
 | [LOSS-15](bugs/LOSS-15.md), [LOSS-36](bugs/LOSS-36.md) | After a reset, clickhouse-connect sends only the rest of a file, which is stored. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** on a used connection, or if the rest starts with the column names. The other cases are refused. | `TestResetUploadOfClickHouseConnectSavesAllRows`, `TestRowOfPossibleRemainderIsNoHeader` for the refusals |
-| [LOSS-68](bugs/LOSS-68.md) | clickhouse-go loses flushed rows under `WithCloseOnFlush()`, or at a second `Send`. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** for that option. Only the node that saw the first `Send` refuses the second; a refusal by the shard is not yet attempted. | `TestRepeatedSendWithoutFlushedRowsIsRefused` for that refusal |
+| [LOSS-68](bugs/LOSS-68.md) | clickhouse-go loses flushed rows under `WithCloseOnFlush()`, or at a second `Send`. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** for that option, without a token, and if the first node fails before it has shared the `Flush`. Otherwise **fixed** by a refusal on every node. | `TestRepeatedSendIsRefusedByOtherNode`, `TestGoDriverDiscardsErrorOfCloseOnFlush`, `TestGoDriverOmitsFlushedRowsFromSecondSend` |
 | [LOSS-203](bugs/LOSS-203.md) | A `DELETE` in a test cluster applies to later restores of the original's backups. | **Fixed** | `TestDeleteRecordsOfThreeClusters/histories` |
 | [LOSS-204](bugs/LOSS-204.md) | The first batch of a stream fails and a later one is saved. No gap shows, so the producer skips it. | **Fixed** by a refusal, from finalization on. A producer that begins above 0 has to declare that. | `TestLaterBatchWaitsForFirst` |
 | [LOSS-205](bugs/LOSS-205.md) | An incremental backup succeeds on a damaged base, and cannot be restored. | **Fixed** | `TestStatementsOnThreeShards/incremental` |
@@ -21,7 +21,7 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [LOSS-207](bugs/LOSS-207.md) | Two journals are lost while a checkpoint is partial. The shard needs a flag that can fork it. | **Fixed** | The scenario `restore-without-replica-and-lost-holders` |
 | [LOSS-208](bugs/LOSS-208.md) | A retry without a token, or of a stream's batch, is told that it is saved, although a forced restore has lost some of its rows. | **Partly.** A batch with other boundaries still gets code 235. | `TestRetryWithoutTokenIsToldOfLostPartition`, `TestHeldBatchReturnsOffsetsWithoutRows` |
 | LOSS-209 | The size guard of drops takes a shard that is silent for 2 s as empty. | **Fixed** with [LOSS-310](bugs/LOSS-310.md) | `TestDropGuardCountsEveryRow` |
-| LOSS-210 | Distinct equal inserts without tokens count once in a `Replicated` table: 500, -500 and 500 sum to 0. | **Not yet attempted.** Such an insert has the values of a retry. [Tables without `ENGINE`](content-identity-package.md) no longer deduplicate. | None |
+| LOSS-210 | Distinct equal inserts without tokens count once in a `Replicated` table: 500, -500 and 500 sum to 0. | **[Indistinguishable](unfixable-cases.md#inserts-upgrades-and-clones)** from a retry. [Tables without `ENGINE`](content-identity-package.md) no longer deduplicate. | `TestExpectedFailureDistinctEqualInsertWithoutTokenCountsOnce` |
 | [LOSS-13](bugs/LOSS-13-backup.md) | `ATTACH BACKUP` takes a new insert without a token for an equal dropped one of uncertain age, and skips rows. | **Fixed** by a refusal of that load. If a retry of uncertain age is frozen and dropped too, a load of both backups counts it twice. | `TestLoadBesideEqualInsertOfUncertainAgeIsRefused`, `TestStatementsOnThreeShards/uncertain` |
 | [LOSS-211](bugs/LOSS-211.md) | A first row of strings such as `type,x` is taken for a header, and a line of only separators is skipped. | **Partly.** That row is refused. The line is still skipped, because it equals the empty row of a spreadsheet. | `TestLineWithColumnNameIsNotAlwaysHeader` |
 | [LOSS-212](bugs/LOSS-212.md) | After a void, a staged last copy is deleted because its first block ID was never logged. | **Partly.** A replay that is staged after the void is judged as before, but its source stays on disk. | The scenario `last-copy-follows-unlogged-block` |
@@ -34,24 +34,24 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [WRONG-205](bugs/WRONG-205.md) | A `DELETE` silently keeps a row for which its condition fails. | **Fixed:** the statement is refused, or the row is reported. | `TestUncheckedRowsAreKeptAndReported` |
 | [WRONG-206](bugs/WRONG-206.md) | After `--assume-lost`, and beside held inserts, results lack saved rows without a mark. | **Fixed** by a mark or a refusal. Across an election that needs cluster format version 5. | `TestElectionKeepsPendingSalvage`, `TestAssumedLostReplicaReturnsItsRowsOnce`, `TestHeldInsertRefusesStatementsThatNeedEverySavedRow` |
 | [WRONG-207](bugs/WRONG-207.md) | An old disk replays an insert that the operator has discarded. | **Partly.** Salvage does not wait for the record of a replica that is assumed lost. | `TestOldDiskWaitsForOnlyRecordOfDiscard`, `TestDiscardOutlivesDisksThatHaveRunIt` |
-| WRONG-208 | `2027030410`, meant as `YYYYMMDDhh`, is stored as a time in 2034. | **[Indistinguishable](ambiguous-input.md)** from a Unix time, by its value | None |
+| WRONG-208 | `2027030410`, meant as `YYYYMMDDhh`, is stored as a time in 2034. | **[Indistinguishable](ambiguous-input.md)** from a Unix time, by its value | `TestExpectedFailureHourOfTenDigitsIsUnixTime` |
 | [WRONG-42](bugs/WRONG-42.md), [WRONG-51](bugs/WRONG-51.md) | clickhouse-connect returns a cut result as whole or as empty. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** for the server: only the driver sees the cut. | `TestOnlyLastChunkEndsBetweenBlocks` for a cut without a proxy |
 | [LOSS-37](bugs/LOSS-37.md), [WRONG-35](bugs/WRONG-35.md), [WRONG-97](bugs/WRONG-97.md) | Two drivers repeat an `INSERT` after a lost reply, which doubles it without a token. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** from a new insert, except for clickhouse-connect's repeat on a new connection to the same node | `TestRepeatedCommandIsStoredOnce` for that exception |
-| [WRONG-86](bugs/WRONG-86.md) | A retry without a token is doubled after overload has refused it for a whole window. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** for the shard. A prototype in the refusing node refused new inserts too. | None |
-| [LOSS-51](bugs/LOSS-51.md), [WRONG-07](bugs/WRONG-07.md), [WRONG-45](bugs/WRONG-45.md), WRONG-209 | A retry without a token is doubled if an omitted `DEFAULT now()` has changed, or if it is encoded again after `DROP COLUMN`, in another format, or after `MODIFY COLUMN`. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** in the first two cases. The others are not yet attempted. | None |
-| WRONG-210 | A retry with a token is stored again after `DROP PARTITION`, and in the other table after `EXCHANGE` or `RENAME`. | **Not yet attempted** | None |
+| [WRONG-86](bugs/WRONG-86.md) | A retry without a token is doubled after overload has refused it for a whole window. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** for the shard. A prototype in the refusing node refused new inserts too. | `TestOnlyTokenOutlastsWindowOfRefusedAdmission`, `TestRetryThatShardNeverSawIsNewAfterWindow` |
+| [LOSS-51](bugs/LOSS-51.md), [WRONG-07](bugs/WRONG-07.md), [WRONG-45](bugs/WRONG-45.md), WRONG-209 | A retry without a token is doubled if an omitted `DEFAULT now()` has changed, or if it is encoded again after `DROP COLUMN`, in another format, or after `MODIFY COLUMN`. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** in the first two cases. **[An attempt failed](unfixable-cases.md#inserts-upgrades-and-clones)** for the empty field of CSV and TSV. **[Fixed](bugs/WRONG-209.md)** by a refusal after `MODIFY COLUMN`. | `TestInsertWithOtherValueOfDefaultIsNew`, `TestInsertWithoutValueOfDroppedColumnIsNew`, `TestAbsentAndEmptySkippedFieldsAreDistinct`, `TestRetryWithOtherValuesAfterModifyColumnIsRefused` |
+| WRONG-210 | A retry with a token is stored again after `DROP PARTITION`, and in the other table after `EXCHANGE` or `RENAME`. | **[Indistinguishable](unfixable-cases.md#inserts-upgrades-and-clones)** from a reload | `TestExpectedFailureRetryWithTokenIsStoredAgainAfterDropOrExchange` |
 | WRONG-211 | After two forced restores, two shards can store the same offsets of a stream. `doubled_ranges` only lists them. | **Not yet attempted** | None |
 | WRONG-212 | `--keep-unproven`, `--omit-unproven` and replays can publish part of an insert, a refused one, or dropped rows. | **Not yet attempted.** The operator decides in each case. | None |
 | [WRONG-213](bugs/WRONG-213.md) | An insert of unknown outcome appears hours later, by salvage. | **Partly.** It is held, except after a forced restore or an uncertain epoch start. | The scenario `unacknowledged-insert-after-trim`, `TestExpectedFailureUnacknowledgedInsertAppearsAfterFork` |
-| [WRONG-81](bugs/WRONG-81.md), [WRONG-98](bugs/WRONG-98.md) | The retry of an insert that v0.3 has saved under a fallback token can be doubled. So can an asynchronous one across mixed builds. | **Not yet attempted** | None |
-| [WRONG-20](bugs/WRONG-20.md), WRONG-214 | `--from-parts` returns rows that expired under v0.1. Before finalization, a leader of v0.3 keeps unproven rows without asking. | **Not yet attempted** | None |
-| [WRONG-105](bugs/WRONG-105.md) | An omitted `Date32` is 1970-01-01, where ClickHouse often has 1900-01-01. | **Not yet attempted.** It needs a version for each column. | None |
+| [WRONG-81](bugs/WRONG-81.md), [WRONG-98](bugs/WRONG-98.md) | The retry of an insert that v0.3 has saved under a fallback token can be doubled. So can an asynchronous one across mixed builds. | **[Fixed](fallback-token-origin.md#attempts-that-76083bc-has-saved)** by a held insert for the salvage, unless a default that derives from `now()` has changed. **[Indistinguishable](unfixable-cases.md#inserts-upgrades-and-clones)** after the window, and for the asynchronous insert. | `TestSalvageHoldsFallbackInsertThatPreviousReleaseCanHaveSavedAgain`, `TestFallbackTokenOfPreviousReleaseMatchesOnlyItsBytesAfterWindow` |
+| [WRONG-20](bugs/WRONG-20.md), WRONG-214 | `--from-parts` returns rows that expired under v0.1. Before finalization, a leader of v0.3 keeps unproven rows without asking. | **[An attempt failed](bugs/WRONG-20.md#changes-of-the-ttl-under-v01)** for v0.1: it held saved rows that had not expired. **Fixed** for v0.3, beside which an upgraded node [refuses the flags](bugs/WRONG-214.md). A node of v0.3 still accepts them. | `TestExpectedFailureRowsThatExpiredUnderFormat1AreNotDoubted`, `TestForcedRestoreIsRefusedBesideVersion3` |
+| [WRONG-105](bugs/WRONG-105.md) | An omitted `Date32` is 1970-01-01, where ClickHouse often has 1900-01-01. | **Fixed** for columns from cluster format version 5. Older ones keep their values. | `TestAbsentDate32IsMinimumDate` |
 | [WRONG-215](bugs/WRONG-215.md) | A `SummingMergeTree` shows a key with zero sums depending on the plan. `ReplacingMergeTree` breaks ties by value. Date functions wrap out of range. | **Fixed** for the zero sums. The ties stay, because inserts into different shards have no order. Dates wrap in ClickHouse too, and 3 of 112 such calls differ. | `TestZeroSumsDoNotDependOnPlan` |
 | [WRONG-216](bugs/WRONG-216.md) | `SELECT *` on a node that was briefly unreachable lacks a column that was just added. | **Fixed**, apart from the header of the empty result of a `Null` table. | `TestAsteriskOnLaggingNodeHasAddedColumn` |
-| CRASH-200 | A clone with the original's host names, or of a directory of v0.3, ends the original's nodes on the same etcd. | **Not yet attempted.** [The limit](copies.md) | None |
+| CRASH-200 | A clone with the original's host names, or of a directory of v0.3, ends the original's nodes on the same etcd. | **[Indistinguishable](unfixable-cases.md#inserts-upgrades-and-clones)** from the replacement of a site. [The limit](copies.md) | `TestExpectedFailureUndeclaredCloneEndsNodesOfOriginal` |
 | [CRASH-14](bugs/CRASH-14.md) | A frozen, replaced process resumes after a wipe and restarts, and its replacement exits. | **Fixed** with [LOSS-202](bugs/LOSS-202.md), apart from what remains of that | `TestFrozenProcessExitsAfterRestartOfPeers` |
-| [LOSS-25](bugs/LOSS-25.md) | Before the upgrade from v0.3 is finalized, a crafted `INSERT ... SELECT` can make another insert count as a duplicate. | **Not yet attempted** | None |
-| CRASH-201 | The catalog has Kafka passwords in clear text. One key on every machine gives full access for ten years. | **Not yet attempted** | None |
+| [LOSS-25](bugs/LOSS-25.md) | Before the upgrade from v0.3 is finalized, a crafted `INSERT ... SELECT` can make another insert count as a duplicate. | **Fixed** by a refusal on upgraded nodes. A record from before finalization matches by its sums until its window ends. | `TestRetryCountsOnceAcrossBuildsAndFinalization` |
+| CRASH-201 | The catalog has Kafka passwords in clear text. One key on every machine gives full access for ten years. | **Deferred.** A key for each node, and passwords outside the catalog, are features, which this release does not add. | `TestExpectedFailureCatalogHasKafkaPasswordInClearText` |
 | [CRASH-202](bugs/CRASH-202.md) | After an erasure is done, values remain in symbol tables, old dictionaries, the query log, held files and the condition of a failed delete. | **Partly.** The query log and the condition of a failed delete are fixed. Held files, and a condition of unknown outcome, are reported. An attempt on the symbol tables slowed the build of every part by 20% to 45%, and was not kept. Old dictionaries are not yet attempted. | `TestDeleteErasesValuesFromQueryLog`, `TestConditionOfFailedDeleteIsErased`, `TestExpectedFailureSymbolTableKeepsPieceOfDeletedRows` |
 | [CRASH-203](bugs/CRASH-203.md) | Memory can exceed its accounting: a query with a limit of 683 MiB took its process to 1,900. | **Fixed** as far as the node stays near its soft limit, under a real cap. One query can still hold about twice its account while a buffer is copied. [Two related leads](limit-leads-memory.md) are fixed too. | `TestGarbageIsCollectedBeforeLargeAllocation` |
 

@@ -38,12 +38,12 @@ An attempt that has inherited the origin of a dropped, equal insert with another
 
 Their origin is random. Both bugs were reproduced with that binary, and they differ in what the records show.
 
-**The salvage (WRONG-98) holds the insert.** The lost attempt has the ID of its token, and its record says that this is a fallback token. Only the retry cannot be found. Before finalization, a salvage therefore
+**The salvage (WRONG-98) holds the insert.** The lost attempt has the ID of its token, and its record says that this is a fallback token. Only the retry cannot be found. In a table that was created before finalization, a salvage therefore
 holds each such insert from before the last change of the columns, if the table has dropped one. That includes inserts without a retry, and every token of 9e569eb, which did not record the kind. No insert of a client is refused.
 `TestSalvageHoldsFallbackInsertThatPreviousReleaseCanHaveSavedAgain` has 2 rows for 1 without the rule.
 
-A salvage that first runs after finalization can still double it. Finalization needs every node, whose salvage begins at its start, so that takes a salvage that is still pending, or a node that `--assume-lost` has omitted.
-Nothing records whether a drop preceded the finalization. A hold at every version would also stop the salvage of every such insert in clusters that never ran 76083bc, and was not built.
+The first rule ended at finalization, so a node that `--assume-lost` had omitted from that could still double the insert. A table from before it has no `DigestKeyID`, which now selects the hold.
+Clusters that never ran 76083bc are not affected. In an older table the hold also hits later inserts, because nothing records whether a drop preceded the finalization.
 
 **The retry after the window (WRONG-81) cannot be told from a distinct insert.** The record has the token only in the request ID, a hash of the token and the *unscoped* hash of the input. Its alias and its input digest
 are SHA-256 hashes of the user and the input's hash, so neither gives that operand back, and a retry in other bytes cannot compute it. The record of token `a` and that of token `b` are thus alike to the retry of `a`. A random origin also looks like one

@@ -17,6 +17,21 @@ ClickHouse here is the embedded 26.7, with `non_replicated_deduplication_window`
 | [WRONG-86](bugs/WRONG-86.md): retries refused for a whole window | Stands, as a limit of the window | The argument holds for the shard, not for the cluster: the refusing node has seen the bytes, and a prototype used them. But that prototype refused new inserts after an overload, and a retry whose connection is refused leaves no trace anywhere. The promise ends with the window in either case. | 2 rows, after four retries with code 241 |
 | [LOSS-07](bugs/LOSS-07.md): values that 9e569eb merged | Stands | A part does not record whether a merge or a client supplied a value, and the source parts are deleted. | Does not apply |
 
+## Inserts, upgrades and clones
+
+Nobody else has checked these yet.
+
+| Case | The harmless history with the same evidence | What a refusal would stop | Test |
+| --- | --- | --- | --- |
+| LOSS-210: distinct equal inserts without tokens count once | The reply to the first 500 was lost, and the client retries after another has sent -500. The bytes, the node and the times are the same. | Every retry without a token, whose success is the purpose of the engine. | `TestExpectedFailureDistinctEqualInsertWithoutTokenCountsOnce` |
+| WRONG-210: a retry with a token after `DROP PARTITION` | An operator drops a partition, and runs its loader again with the same files and tokens. Both can follow the drop at once, or after hours. The server cannot see whether a reply arrived. | Every such reload, which P2 promises. A refusal for a time would be retried, and only delay the same result. | `TestExpectedFailureRetryWithTokenIsStoredAgainAfterDropOrExchange` |
+| WRONG-210: after `EXCHANGE` or `RENAME` | A producer replays its batches into the rebuilt table, which lacks them. Whether that table has the rows under another identity, as after `INSERT ... SELECT`, is not recorded for each token. | That replay, and each load of the same batches into an exchanged staging table. A duplicate would lose their rows. | The same |
+| WRONG-208: `2027030410` | A Unix time of March 2034. A column of such values equals one of a few seconds in that month. | [About 0.9% of the seconds](ambiguous-input.md) of 15 months | `TestExpectedFailureHourOfTenDigitsIsUnixTime` |
+| [WRONG-45](bugs/WRONG-45.md): an empty field in CSV, then in TSV | The first insert had no value, and a second has an empty string. [A build that equated them](bugs/LOSS-54.md) discarded one of the distinct inserts `1,` and `1,""`. | Only inserts that differ in that field alone, so this is a failed attempt rather than an impossibility. A lookup like that of [WRONG-209](bugs/WRONG-209.md) was not built: it would hash each insert twice, and give one with an empty string a second shard to depend on, for good. | `TestAbsentAndEmptySkippedFieldsAreDistinct` |
+| [WRONG-81](bugs/WRONG-81.md): a fallback token of v0.3, in other bytes after the window | An equal insert with another fallback token. [The record cannot show the token.](fallback-token-origin.md#attempts-that-76083bc-has-saved) | Every equal insert with a new fallback token, at any age | `TestFallbackTokenOfPreviousReleaseMatchesOnlyItsBytesAfterWindow` |
+| An asynchronous retry across v0.3 and a later build | A second, equal asynchronous insert, which the later build stores by default. In the other direction the retry reaches v0.3, which cannot be changed. | Equal asynchronous inserts, which that default exists to keep | `TestAsynchronousLoadStatesItsDeduplication` for the setting that avoids it |
+| CRASH-200: a clone with the original's host names on its etcd | A site is cut off from everything but etcd, and its volumes start elsewhere under the same names. The newer processes must end the older ones. A directory of v0.3 has no address, so its copy equals its own upgrade. | [An ID of the machine](copies.md#what-tells-a-copy-from-the-original) changes at each start of a container, and a cloned machine keeps it. The original cannot just keep running, because both would write to its keys. | `TestExpectedFailureUndeclaredCloneEndsNodesOfOriginal`, with moved copies |
+
 ## Defects of a driver
 
 Each was run against Debian's ClickHouse server 18.16.1, with clickhouse-connect 0.15.1 or clickhouse-go 2.51, through a proxy or a socket that cuts the connection once.

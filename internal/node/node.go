@@ -320,7 +320,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 			Authenticator: n.authenticator, Admin: n.admin, Logger: n.Logger,
 			HeaderMemoryBytes: budget.runtimeBytes / 64, SessionMemoryBytes: budget.runtimeBytes / 128}),
 		n.own.NativePort: native.New(native.Config{NodeName: n.Name, Engine: statements, Ingest: inserts, Relay: relays,
-			Authenticator: n.authenticator, Logger: n.Logger}),
+			Authenticator: n.authenticator, Logger: n.Logger, PeerClient: n.peerClient, PeerServer: n.peerServer, Topology: nodes, FormatVersion: n.host.GetFormatVersion}),
 	}
 	return nil
 }

@@ -35,3 +35,11 @@ On a loaded machine, `BenchmarkContentHash` then took 152 to 243 ns for each row
 
 An older record has no digest, and none can be computed from its sorted and completed rows. A colliding insert and a retry therefore look the same to it, and refusing both
 would refuse every retry across the upgrade. `TestExpectedFailureCollisionMatchesRecordWithoutDigests` shows that. No collision of the summed digest was constructed.
+
+## Before finalization
+
+The keyed digest of `INSERT ... SELECT` needs cluster format version 4. Until then a match rests on sums that a user can construct, so an upgraded node now answers it with code 117 instead of success.
+That also hits true retries, which still count once. Refusing every such insert would have stopped first attempts too.
+
+A node of v0.3 still reports a duplicate, and a record from before finalization still matches by its sums until its window ends. No collision was constructed:
+`TestRetryCountsOnceAcrossBuildsAndFinalization` requires the refusal of an equal insert, and fails without the fix.

@@ -20,13 +20,23 @@ ends the attempt, and each record makes the entry the newest (`TestReadErrorReco
 
 **Cost.** A program that reuses the token of a failed batch for such a smaller batch gets code 117, and needs a new token.
 
-**Limit.** The second `Send` still succeeds without a token, on another or a restarted node, or if the node had received no more rows than the repeat has.
+**Limit.** The second `Send` still succeeds without a token, or if the node had received no more rows than the repeat has.
 `WithCloseOnFlush()` still loses the rows of a failed `Flush`.
+
+## Other nodes
+
+From cluster format version 5, the three replicas of a shard that the batch's key selects hold its counts in memory. A node sends them before it reports a failure, and 20 ms after a block that no other follows.
+Each batch reads them from two replicas while its rows arrive. The shard's log was not used, because its outage is the usual reason for the failure. A message to every node was rejected on paper:
+under overload, each refused batch would call the whole cluster.
+
+**Cost.** Each native batch of this driver with a token or stream makes two or three small calls, and waits up to 500 ms if two of those replicas have just frozen. It was not measured.
+**Left.** The first node can die, or the second `Send` can start, before the counts are sent. Two of the three replicas can restart or be unreachable, and 1,024 later batches evict the entry.
+
+`TestRepeatedSendIsRefusedByOtherNode` and `TestRemainderIsRefusedAfterCrashOfFirstNode` fail without it.
 
 ## Why the server cannot close it
 
 Let a batch consist of the flushed block A and the last block B. If the connection is reset before any node reads A, the cluster receives only B, exactly as from a program whose batch is B.
-Other nodes could learn of an attempt that one node has read, but only through the shard or the registry, whose outage is the usual reason for the failure. That was not built.
 
 `Flush` ends with `b.release(b.closeQuery())`, `b.block.Reset()` and `return nil`. An exception, a closed connection and a timeout all take that path, so no response to the rows reaches the program.
 A refusal before the rows does reach it, but a fault can begin after `PrepareBatch`, as in the test. The option is not sent, so the node cannot refuse it, and the next block is an ordinary insert on another connection.
@@ -34,5 +44,5 @@ A refusal before the rows does reach it, but a fault can begin after `PrepareBat
 `Close` after `Flush` ends the data with the same packet as a `Send` without buffered rows, so the flushed rows are saved. A retry with all rows then gets code 117.
 
 **Tests.** `TestRepeatedSendWithoutFlushedRowsIsRefused` and `TestSendReportsTokenConflictOfCloseOnFlush` run the driver, and fail without the fix. `TestBatchListRefusesOnlyRemainders` covers the rule.
-`TestExpectedFailureOfSendRepeatedOnOtherNode` and `TestExpectedFailureOfCloseOnFlush` show the limits.
+`TestGoDriverOmitsFlushedRowsFromSecondSend` and `TestGoDriverDiscardsErrorOfCloseOnFlush` show the limits.
 `TestRepeatedSendIsRefusedWhileFirstConnectionIsHalfOpen` fails with the first version. `TestCloseSavesFlushedRowsAndAbortDiscardsThem` covers `Close`.

@@ -48,3 +48,14 @@ After a forced restore, rows that an earlier TTL dropped still return in these c
 `TestRetryDoesNotReturnExpiredRows` fails on 9e569eb. `TestAssumedLossKeepsExpiredRowsDropped` and `TestSalvageOmitsExpiredRows` fail without the record.
 `TestChangeRepeatsOnlyDropsOfSharedRows` covers the rows that must stay. `TestRestoreFromPartsKeepsExpiredRowsDropped` fails on 46cb31c.
 `TestExpectedFailureLoadOfBackupUndoesOtherExpiry` shows what is left.
+
+## Changes of the TTL under v0.1
+
+The catalog of v0.1 kept only the last definition, so [the list of unproven rows](../forced-restore-decisions.md) misses those changes. Its record of a table is the same after `REMOVE TTL` as after a change of the comment,
+and a later partition operation hides that there was either.
+
+**A failed attempt** took the last version of each table under v0.1 as a change of its TTL. The doubt then also applied in salvage, which held saved rows that had never expired:
+`TestUnfinishedOperationsComplete` no longer got batches 1 and 3 back. It would do so for all older rows of every such table that has had any DDL. A doubt in `--from-parts` alone was rejected by reading,
+because `--omit-unproven` hands the rows to salvage, which would store them again. The change was undone.
+
+`TestExpectedFailureRowsThatExpiredUnderFormat1AreNotDoubted` shows the missing doubt. The case was not run with an executable of v0.1.

@@ -2,6 +2,7 @@ package clients_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -170,12 +171,47 @@ func TestSendReportsTokenConflictOfCloseOnFlush(t *testing.T) {
 	expectCode(t, batch.Send(), errcode.IncorrectData)
 }
 
-// The second Send has only the one row after the Flush, and reaches a node that did not see the first.
+// The second Send lacks the flushed rows, and reaches a node that did not see the first.
+func TestRepeatedSendIsRefusedByOtherNode(t *testing.T) {
+	t.Parallel()
+	nodes, restoreTable := startWipedTable(t)
+	var batches []driver.Batch
+	for index, blockRowCounts := range [][]int{{4}, {3, 1}, {4, 0}} {
+		proxy := startCuttingProxy(t, nodes[0].NativeAddress, nodes[1].NativeAddress)
+		batches = append(batches, prepareFlushedBatch(withToken(t.Context(), index), t, proxy.makeNode(), blockRowCounts))
+		expectCode(t, batches[index].Send(), errcode.TableIsReadOnly)
+	}
+	restoreTable()
+	require.NoError(t, batches[0].Send()) // It has flushed no rows.
+	for index := 1; index < len(batches); index++ {
+		expectCode(t, batches[index].Send(), errcode.IncorrectData)
+		require.NoError(t, prepareFlushedBatch(withToken(t.Context(), index), t, nodes[2], []int{4}).Send())
+	}
+	expectSum(t, nodes[0], 4*len(batches))
+}
+
+func TestRemainderIsRefusedAfterCrashOfFirstNode(t *testing.T) {
+	t.Parallel()
+	nodes, ctx := clustertest.Start(t, localcluster.Options{}).Nodes, withToken(t.Context(), 0)
+	for _, node := range nodes {
+		createWritableTable(t, node, "MergeTree")
+	}
+	prepareFlushedBatch(ctx, t, nodes[0], []int{3, 1})
+	clustertest.WaitUntil(t, "the first node has shared the Flush", func() error { // An empty batch stores nothing.
+		if err := prepareFlushedBatch(ctx, t, nodes[1], nil).Send(); err == nil {
+			return errors.New("an empty batch with the token is accepted")
+		}
+		return nil
+	})
+	nodes[0].Kill()
+	expectCode(t, prepareFlushedBatch(ctx, t, nodes[2], []int{1}).Send(), errcode.IncorrectData)
+}
+
+// Without a token, the second Send is the request of a program whose batch has one row.
 func TestGoDriverOmitsFlushedRowsFromSecondSend(t *testing.T) {
 	t.Parallel()
 	nodes, restoreTable := startWipedTable(t)
-	proxy := startCuttingProxy(t, nodes[0].NativeAddress, nodes[1].NativeAddress)
-	batch := prepareFlushedBatch(withToken(t.Context(), 0), t, proxy.makeNode(), []int{3, 1})
+	batch := prepareFlushedBatch(t.Context(), t, nodes[0], []int{3, 1})
 	expectCode(t, batch.Send(), errcode.TableIsReadOnly)
 	restoreTable()
 	require.NoError(t, batch.Send())

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
@@ -115,6 +116,26 @@ func TestOriginalDoesNotAdoptHistoryOfUndeclaredClone(t *testing.T) {
 	require.NoError(t, f.EraseCoordinators(t.Context()))
 	f.insertBatches(f.Nodes[0], 1)
 	f.verifyReplicas()
+}
+
+// The copies start like those with the addresses of the original, and like the replacements of a site that only etcd can still reach.
+func TestExpectedFailureUndeclaredCloneEndsNodesOfOriginal(t *testing.T) {
+	t.Parallel()
+	exits := make(chan error, 8)
+	f := startFixture(t, localcluster.Options{OnExit: func(_ *localcluster.Process, err error) { exits <- err }})
+	directories, clonePath := f.copyNodes(), f.writeConfig(f.reserveNodePorts())
+	f.startNodes(f.Nodes...)
+	f.waitForRegistrations()
+	f.insertBatches(f.Nodes[0], 1)
+	f.startCopies(clonePath, directories, "--move")
+	for range f.Nodes {
+		select {
+		case err := <-exits:
+			require.Contains(t, fmt.Sprint(err), "exit status 3")
+		case <-time.After(clustertest.Timeout):
+			t.Fatal("a node of the original still runs")
+		}
+	}
 }
 
 func TestAdoptRegistryContinuesAfterThreeOldDisks(t *testing.T) {

@@ -62,7 +62,7 @@ func TestSalvageReplaysEqualInsertsBesideFallbackRetry(t *testing.T) {
 	insertRow("second", movedRow)
 	insertRow("third", movedRow)
 	loseFirstReplica(f.shards[0])
-	f.applyColumns(schema.Deduplication{DroppedColumns: []schema.Column{zone}, HasDroppedSessionDefault: true})
+	f.applyColumns(schema.Deduplication{DroppedColumns: []schema.Column{zone}, HasDroppedSessionDefault: true, DigestKeyID: 1}) // As in a table from cluster format version 4.
 	require.NoError(t, f.runInsert(writingNode, ingest.Options{FallbackToken: "second", ShardID: 2}, "JSONEachRow", `{"c1": 6}`))
 	f.shards[0].Start(0)
 	f.requireRowCounts(2, 1)
@@ -90,6 +90,12 @@ func TestSalvageDoesNotDoubleFallbackRetryWithOtherBytesAndSkippedField(t *testi
 // The retry has a random origin ID, so no lookup that derives from the record of the lost attempt finds it.
 func TestSalvageHoldsFallbackInsertThatPreviousReleaseCanHaveSavedAgain(t *testing.T) {
 	t.Parallel()
+	t.Run("before finalization", func(t *testing.T) { testSalvageOfFallbackInsertOfVersion3(t, false) })
+	t.Run("after finalization", func(t *testing.T) { testSalvageOfFallbackInsertOfVersion3(t, true) })
+}
+
+func testSalvageOfFallbackInsertOfVersion3(t *testing.T, finalizesFirst bool) {
+	t.Parallel()
 	f := startFixture(t, localcluster.Options{Shards: 2, Binary: clustertest.GetReleasedBinary(t)})
 	cluster := f.Cluster
 	f.Cluster, f.shardID = &clustertest.Cluster{Cluster: cluster.Cluster, Nodes: f.Nodes[:3]}, 1
@@ -108,6 +114,15 @@ func TestSalvageHoldsFallbackInsertThatPreviousReleaseCanHaveSavedAgain(t *testi
 		if node.Command[0] = clustertest.GetBinary(t); node != holder {
 			require.NoError(t, node.Restart(t.Context()))
 		}
+	}
+	if finalizesFirst {
+		clustertest.WaitUntil(t, "the upgrade is finalized without the holder", func() error {
+			result := clustertest.RunCommand(t, "upgrade", "finalize", "--config", f.ConfigPath, "--assume-lost", holder.Name)
+			if result.ExitCode != 0 {
+				return fmt.Errorf("%+v", result)
+			}
+			return nil
+		})
 	}
 	f.startNodes(holder)
 	holder.SyncBesideHeldInserts(t, "amounts")

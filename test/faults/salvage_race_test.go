@@ -36,7 +36,7 @@ func startWithLostInsert(t *testing.T, options ingest.Options) *raceFixture {
 	require.NoError(t, f.runInsert(writingNode, options, "JSONEachRow", movedRow))
 	f.requireRowCounts(2, 0)
 	loseFirstReplica(first)
-	f.applyColumns(schema.Deduplication{DroppedColumns: []schema.Column{zone}, HasDroppedSessionDefault: true})
+	f.applyColumns(schema.Deduplication{DroppedColumns: []schema.Column{zone}, HasDroppedSessionDefault: true, DigestKeyID: 1}) // As in a table from cluster format version 4.
 	f.requireRowCounts(1, 0)
 	return f
 }

@@ -51,7 +51,9 @@ func TestRetryCountsOnceAcrossBuildsAndFinalization(t *testing.T) {
 	reencoded := client.Request{Query: listed.Query, Data: encodeRowGroups(t, rows[:1], rows[1:])}
 
 	checkNewInserts(t, previous, append(first, listed))
-	checkDuplicates(t, upgraded, first)
+	selectIndex := len(first) - 1
+	checkDuplicates(t, upgraded, first[:selectIndex])
+	checkRefusal(t, upgraded, first[selectIndex], errcode.IncorrectData, "a retry is saved already") // No digest key can confirm the match.
 	checkRefusal(t, upgraded, reencoded, errcode.NotImplemented, "upgrade finalize")
 	checkNewInserts(t, upgraded, second)
 	checkDuplicates(t, previous, second)

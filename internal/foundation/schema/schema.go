@@ -42,6 +42,7 @@ type Column struct {
 	Codec   string `json:"codec,omitempty"` // As declared. The encoder chooses its own encodings.
 	// FunctionVersion is that of the statement that defined Expression. Version 3 was recorded only by ADD COLUMN, and earlier
 	// versions never. In Deduplication.DroppedColumns it is FunctionVersion3, or 0 if an earlier release dropped the column.
+	// Without an Expression, see layout.HasMinimumDateDefault.
 	FunctionVersion int `json:"function_version,omitempty"`
 	// SimpleFunction is f of SimpleAggregateFunction(f, Type). IsSummed marks a column that SummingMergeTree adds up.
 	SimpleFunction string `json:"simple_function,omitempty"`

@@ -109,7 +109,7 @@ func (g *Salvager) runPass(ctx context.Context, run func(*salvagePass) error) er
 		p.history.MayBeArchive = table.MayBeArchive
 		p.history.Definition = table
 		p.history.HasDroppedVaryingDefault = len(table.Deduplication.EarlierColumns) > 0
-		p.history.MayHaveUnlinkedRetry = len(table.Deduplication.DroppedColumns) > 0 && g.FormatVersion.Get() < clusterformat.Version4
+		p.history.MayHaveUnlinkedRetry = len(table.Deduplication.DroppedColumns) > 0 && table.Deduplication.DigestKeyID == 0 // v0.3 can have written to it.
 		return true
 	}); err != nil {
 		return fmt.Errorf("wait for the replica to apply the log of a leader: %w", err)

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -10,6 +12,8 @@ import (
 
 // digestSeedTimeout is below the earliest end of a failover, so a frozen leader delays no insert further.
 const digestSeedTimeout = suspectAfter / 2
+
+const releaseProbeTimeout = 3 * time.Second
 
 // DigestSeedMethod reads the index of one replica, without its state machine. It needs cluster format version 4.
 var DigestSeedMethod = peer.NewMethod[DigestSeedRequest, DigestSeedResponse]("group.digest_seed")
@@ -44,4 +48,12 @@ func (c *Client) FindDigestSeed(ctx context.Context, group manifest.GroupID, id 
 		return 0, false
 	}
 	return response.Seed, response.HasRecord
+}
+
+// RunsVersion3 reports whether nodeName answers within releaseProbeTimeout, and lacks DigestSeedMethod, as v0.3 does.
+func (c *Client) RunsVersion3(ctx context.Context, nodeName string) bool {
+	ctx, cancel := context.WithTimeout(ctx, releaseProbeTimeout)
+	defer cancel()
+	_, err := DigestSeedMethod.Call(ctx, c.peers, nodeName, &DigestSeedRequest{})
+	return errors.Is(err, peer.ErrUnknownMethod)
 }

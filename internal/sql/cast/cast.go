@@ -94,6 +94,12 @@ func ConvertInsertedWithDefaults(vector column.Vector, from, to *column.Type) (c
 	return convertOnce(vector, from, to, Lossless|inserted|nullsAreDefaults)
 }
 
+// ConvertTruncatedWithDefaults is ConvertInsertedWithDefaults, but drops the digits of a fraction that the target lacks, as the
+// readers of text do. A value outside the range of the target can wrap.
+func ConvertTruncatedWithDefaults(vector column.Vector, from, to *column.Type) (column.Vector, error) {
+	return convertOnce(vector, from, to, nullsAreDefaults)
+}
+
 func convertOnce(vector column.Vector, from, to *column.Type, mode Mode) (column.Vector, error) {
 	conversion, err := Prepare(from, to, mode)
 	if err != nil {

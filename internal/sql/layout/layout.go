@@ -222,7 +222,7 @@ func (l *Layout) Complete(supplied []column.Vector, missing [][]uint8, rowCount 
 		if sibling := l.findSuppliedSibling(index, supplied); sibling != nil {
 			block.Vectors[index] = newSiblingDefaults(l.fields[index].Type, sibling)
 		} else if supplied[index] == nil {
-			block.Vectors[index], err = l.computeColumn(l.defaults, index, block, resources)
+			block.Vectors[index], err = l.computeAbsentColumn(l.defaults, index, block, resources)
 		} else if missing != nil && slices.Contains(missing[index], 1) {
 			block.Vectors[index], err = l.fillRows(index, block, missing[index], resources)
 		} else {
@@ -236,6 +236,14 @@ func (l *Layout) Complete(supplied []column.Vector, missing [][]uint8, rowCount 
 		}
 	}
 	return block, l.checkSameDayColumns(supplied, block, resources)
+}
+
+// computeAbsentColumn is computeColumn for a column that no row has.
+func (l *Layout) computeAbsentColumn(programs []*expr.Program, index int, block *column.Block, resources *expr.Resources) (column.Vector, error) {
+	if programs[index] == nil {
+		return NewAbsentValues(&l.table.Columns[index], block.RowCount), nil
+	}
+	return l.computeColumn(programs, index, block, resources)
 }
 
 func (l *Layout) computeColumn(programs []*expr.Program, index int, block *column.Block, resources *expr.Resources) (column.Vector, error) {

@@ -40,7 +40,7 @@ func (l *Layout) compileRecordedDefaults() error {
 func (l *Layout) ComputePartDefault(index int, block *column.Block, resources *expr.Resources) (column.Vector, error) {
 	recorded := l.recordedDefaults[index]
 	if recorded == nil {
-		return l.computeColumn(l.partDefaults, index, block, resources)
+		return l.computeAbsentColumn(l.partDefaults, index, block, resources)
 	}
 	target := l.table.Columns[index]
 	inputs := &column.Block{RowCount: block.RowCount, Vectors: make([]column.Vector, len(recorded.fields))}

@@ -193,7 +193,7 @@ func (i *Insert) completeRows(supplied insertid.SuppliedColumns, rowCount, estim
 		return nil, err
 	}
 	resources := i.newResources(estimatedBytes)
-	block, err := i.layout.Complete(supplied.Vectors, supplied.Missing, rowCount, resources)
+	block, err := i.layout.Complete(i.fillOmittedDates(supplied.Vectors, rowCount), supplied.Missing, rowCount, resources)
 	// A copy of whole rows keeps the arrays that ADD COLUMN or an earlier release has given different sizes.
 	if isCopy := i.options.AllowsMaterialized && i.options.Columns == nil; err == nil && !isCopy {
 		err = i.layout.CheckNestedSizes(block)
@@ -202,6 +202,21 @@ func (i *Insert) completeRows(supplied insertid.SuppliedColumns, rowCount, estim
 		err = i.checkRange(index, supplied, block, resources)
 	}
 	return block, err
+}
+
+// fillOmittedDates returns vectors with 1970-01-01 for each Date32 that the statement lists and its input omits in every row.
+// The layout would take such a column as absent from the list.
+func (i *Insert) fillOmittedDates(vectors []column.Vector, rowCount int) []column.Vector {
+	for index := range i.table.Columns {
+		c := &i.table.Columns[index]
+		if vectors[index] == nil && !i.options.IsUnordered && layout.HasMinimumDateDefault(c) &&
+			slices.ContainsFunc(i.input.Fields, func(field column.Field) bool { return i.table.FindInsertedColumn(field.Name) == c }) {
+			vectors = slices.Clone(vectors)
+			vectors[index] = column.NewVector(c.Type)
+			column.AppendDefaults(vectors[index], c.Type, rowCount)
+		}
+	}
+	return vectors
 }
 
 // EvaluateValue is expr.EvaluateAs for an expression of the input. The attached admission is charged for its intermediate values.

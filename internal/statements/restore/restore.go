@@ -85,6 +85,9 @@ func (c Cluster) Restore(ctx context.Context, request Request, report func(group
 	if _, ok := c.Topology.FindNode(options.KeptCatalog); options.KeptCatalog != "" && (!ok || !options.AbandonDDL) {
 		return errcode.New(errcode.BadArguments, "--keep-catalog %q needs --abandon-ddl, and the name of a node in the configuration", options.KeptCatalog)
 	}
+	if err := c.checkReleases(ctx, request); err != nil {
+		return err
+	}
 	if err := c.checkOmittedPartitions(ctx, request); err != nil {
 		return err
 	}
@@ -209,13 +212,17 @@ func (r *run) requestRestore(ctx context.Context, group manifest.GroupID) (*shar
 
 func (r *run) restoreGroup(ctx context.Context, name string, group manifest.GroupID) *Result {
 	report, err := r.requestRestore(ctx, group)
-	hasAssumedLoss := slices.ContainsFunc(append([]string{r.Options.KeptHistory}, r.Options.AssumeLost...), func(name string) bool {
-		named, _ := r.Topology.FindNode(name)
-		return named.Shard == group.Shard
-	})
 	// A registry that was rolled back can match the remaining replicas, so an assumed loss need not republish it.
-	isLossUnknown := report == nil || report.AdoptedFrom == "" || hasAssumedLoss || report.IsUpperBound || r.Options.FromParts && report.Republished
+	isLossUnknown := report == nil || report.AdoptedFrom == "" || r.hasAssumedLoss(r.Options, group.Shard) || report.IsUpperBound || r.Options.FromParts && report.Republished
 	return &Result{Table: name, Shard: group.Shard, Report: report, Err: err, IsLossUnknown: isLossUnknown}
+}
+
+// hasAssumedLoss reports whether options give up a replica or a history of the shard.
+func (c Cluster) hasAssumedLoss(options shard.RestoreOptions, shardNumber int) bool {
+	return slices.ContainsFunc(append([]string{options.KeptHistory}, options.AssumeLost...), func(name string) bool {
+		named, _ := c.Topology.FindNode(name)
+		return named.Shard == shardNumber
+	})
 }
 
 func (r *run) reportProgress(addedGroupCount int, result *Result) {

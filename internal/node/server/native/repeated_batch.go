@@ -23,20 +23,29 @@ func makeBatchKey(userName, tableUUID, token string) batchKey {
 
 // batchCounts describes the blocks with rows that a node has received in one attempt.
 type batchCounts struct {
-	blockCount, rowCount, lastBlockRowCount int
-	isComplete                              bool // The block that ends the data has arrived.
+	BlockCount, RowCount, LastBlockRowCount int
+	IsComplete                              bool // The block that ends the data has arrived.
 }
 
 func (c *batchCounts) addBlock(rowCount int) {
 	if rowCount > 0 {
-		c.blockCount, c.rowCount, c.lastBlockRowCount = c.blockCount+1, c.rowCount+rowCount, rowCount
+		c.BlockCount, c.RowCount, c.LastBlockRowCount = c.BlockCount+1, c.RowCount+rowCount, rowCount
 	}
 }
 
 // canBeRemainderOf is false for every attempt that has all rows of earlier.
 func (c *batchCounts) canBeRemainderOf(earlier batchCounts) bool {
-	return c.isComplete && c.blockCount <= 1 && c.rowCount < earlier.rowCount &&
-		(c.rowCount == 0 || c.rowCount == earlier.lastBlockRowCount || !earlier.isComplete)
+	return c.IsComplete && c.BlockCount <= 1 && c.RowCount < earlier.RowCount &&
+		(c.RowCount == 0 || c.RowCount == earlier.LastBlockRowCount || !earlier.IsComplete)
+}
+
+func (c *batchCounts) checkRemainder(earlier batchCounts) error {
+	if c.canBeRemainderOf(earlier) {
+		return errcode.New(errcode.IncorrectData, "the batch has %d rows, but an earlier attempt with its insert_deduplication_token or stream offsets had %d; "+
+			"a repeated Send of clickhouse-go omits the flushed rows, so prepare a new batch with all rows and the same settings",
+			c.RowCount, earlier.RowCount)
+	}
+	return nil
 }
 
 type unconfirmedBatch struct {
@@ -56,17 +65,15 @@ func (l *batchList) addAttempt(key batchKey, counts batchCounts) error {
 	defer l.mutex.Unlock()
 	if index := slices.IndexFunc(l.batches, func(b unconfirmedBatch) bool { return b.key == key }); index >= 0 {
 		earlier := &l.batches[index].counts
-		if counts.canBeRemainderOf(*earlier) {
-			return errcode.New(errcode.IncorrectData, "the batch has %d rows, but an earlier attempt with its insert_deduplication_token or stream offsets had %d; "+
-				"a repeated Send of clickhouse-go omits the flushed rows, so prepare a new batch with all rows and the same settings",
-				counts.rowCount, earlier.rowCount)
+		if err := counts.checkRemainder(*earlier); err != nil {
+			return err
 		}
-		if counts.rowCount > earlier.rowCount || counts.rowCount == earlier.rowCount && !earlier.isComplete {
+		if counts.RowCount > earlier.RowCount || counts.RowCount == earlier.RowCount && !earlier.IsComplete {
 			*earlier = counts
 		}
 		batch := l.batches[index]
 		l.batches = append(slices.Delete(l.batches, index, index+1), batch)
-	} else if counts.rowCount > 0 {
+	} else if counts.RowCount > 0 {
 		if len(l.batches) == maxUnconfirmedBatchCount {
 			l.batches = slices.Delete(l.batches, 0, 1)
 		}
@@ -79,4 +86,14 @@ func (l *batchList) removeBatch(key batchKey) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.batches = slices.DeleteFunc(l.batches, func(b unconfirmedBatch) bool { return b.key == key })
+}
+
+// getCounts returns zero if l lacks key.
+func (l *batchList) getCounts(key batchKey) batchCounts {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if index := slices.IndexFunc(l.batches, func(b unconfirmedBatch) bool { return b.key == key }); index >= 0 {
+		return l.batches[index].counts
+	}
+	return batchCounts{}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func makeBatchCounts(isComplete bool, blockRowCounts ...int) batchCounts {
-	counts := batchCounts{isComplete: isComplete}
+	counts := batchCounts{IsComplete: isComplete}
 	for _, rowCount := range blockRowCounts {
 		counts.addBlock(rowCount)
 	}

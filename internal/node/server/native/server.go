@@ -17,8 +17,11 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/config/auth"
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/node/engine"
 	"lodestone.example/lodestone.git/internal/node/server/relay"
+	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
 )
 
@@ -32,6 +35,11 @@ type Config struct {
 	Relay         *relay.Relay
 	Authenticator *auth.Authenticator
 	Logger        *slog.Logger
+	// Without PeerClient and PeerServer, the server shares no batch with other nodes.
+	PeerClient    *peer.Client
+	PeerServer    *peer.Server
+	Topology      *topology.Topology
+	FormatVersion clusterformat.Source
 }
 
 // Server serves the native protocol.
@@ -48,6 +56,7 @@ type Server struct {
 	connections sync.WaitGroup
 
 	unconfirmedBatches batchList
+	sharedBatches      batchList // Those that sharedBatchMethod has recorded.
 }
 
 // New returns a server without a listener.
@@ -55,6 +64,9 @@ func New(config Config) *Server {
 	s := &Server{config: config}
 	s.running, s.stopRunning = context.WithCancel(context.Background())
 	s.accepting, s.stopAccepting = context.WithCancel(s.running)
+	if config.PeerServer != nil {
+		sharedBatchMethod.Handle(config.PeerServer, s.handleSharedBatch)
+	}
 	return s
 }
 

@@ -46,6 +46,7 @@ type statement struct {
 	startTime    time.Time
 	result       engine.Result
 	batchCounts  batchCounts // Of the blocks that are received.
+	sharedBatch  *sharedBatch
 	// receivedBlockCount counts the blocks that have been acknowledged. relayBlocks can make them arrive again.
 	receivedBlockCount int
 	recorder           *relay.Recorder // Nil unless the insert is to be relayed.
@@ -247,14 +248,17 @@ func (s *statement) runInsert(session *engine.Session, parsed *sql.Insert) (err 
 		}
 		if s.isClickHouseGo && token != "" {
 			s.batchKey = new(makeBatchKey(session.User.Name, insert.Table().UUID, token))
+			s.sharedBatch = s.server.startSharedBatch(*s.batchKey, insert.Table().ShardCount)
 		}
 		err = s.receiveBlocks(session, insert, acknowledger)
 	}
 	if err != nil {
+		s.sharedBatch.finishAttempt(s.batchCounts, false)
 		return insert.ExplainRefusal(err)
 	}
 	result, err := insert.Commit(ctx)
-	if s.batchKey != nil && err == nil && s.batchCounts.rowCount > 0 {
+	s.sharedBatch.finishAttempt(s.batchCounts, err == nil)
+	if s.batchKey != nil && err == nil && s.batchCounts.RowCount > 0 {
 		s.server.unconfirmedBatches.removeBatch(*s.batchKey) // The shard now refuses other rows under the token.
 	}
 	acknowledger.finishWrites(err)
@@ -354,7 +358,7 @@ func (s *statement) readBlocks(acknowledger *blockAcknowledger, consume func([]c
 			return err
 		}
 		if len(fields) == 0 {
-			s.batchCounts.isComplete = true
+			s.batchCounts.IsComplete = true
 			return nil
 		}
 		if index < s.receivedBlockCount {
@@ -371,13 +375,13 @@ func (s *statement) readBlocks(acknowledger *blockAcknowledger, consume func([]c
 
 // recordBatchCounts follows each block, because a repeated Send can arrive while this connection is half-open.
 func (s *statement) recordBatchCounts() error {
-	if s.batchCounts.isComplete && s.batchCounts.rowCount == 0 && s.settings.InsertStream != "" && !s.settings.InsertStreamIsEmpty {
+	if s.batchCounts.IsComplete && s.batchCounts.RowCount == 0 && s.settings.InsertStream != "" && !s.settings.InsertStreamIsEmpty {
 		return errcode.New(errcode.NoDataToInsert, "the INSERT has no rows; to consume offsets without rows, set insert_stream_is_empty = 1")
 	}
 	if s.batchKey == nil {
 		return nil
 	}
-	return s.server.unconfirmedBatches.addAttempt(*s.batchKey, s.batchCounts)
+	return cmp.Or(s.server.unconfirmedBatches.addAttempt(*s.batchKey, s.batchCounts), s.sharedBatch.checkCounts(s.batchCounts))
 }
 
 // readBatchData is readData, and records the counts again if an error ends the attempt, because other batches can have evicted them.

@@ -5,6 +5,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/expr"
+	"lodestone.example/lodestone.git/internal/sql/layout"
 )
 
 // recordFunctionVersions gives the expressions that a statement has added to table the latest function version that it may store. previous is
@@ -26,7 +27,9 @@ func (p *planner) recordFunctionVersions(table, previous *schema.Table, hasNewTT
 	}
 	for index, added := range table.Columns {
 		// modifyColumn gives a new default the current version.
-		if added.Expression != "" && previous.FindColumnByID(added.ID) == nil || added.FunctionVersion > version {
+		old := previous.FindColumnByID(added.ID)
+		hasNewDate := version >= schema.FunctionVersion5 && added.Expression == "" && layout.HasDate32(added.Type) && (old == nil || !layout.HasDate32(old.Type))
+		if added.Expression != "" && old == nil || hasNewDate || added.FunctionVersion > version {
 			table.Columns[index].FunctionVersion = version
 		}
 	}

@@ -13,6 +13,16 @@ import (
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
+// The record is that of a table with or without a removed TTL.
+func TestExpectedFailureRowsThatExpiredUnderFormat1AreNotDoubted(t *testing.T) {
+	converted, err := Records{"table/u": []byte(`{"definition": {"uuid": "u", "database": "default", "name": "t", "shard_count": 1, "version": 120}}`)}.Convert()
+	require.NoError(t, err)
+	table := ddl.NewState().Apply(converted.Change).FindTableByUUID("u").BuildGroupTable(1)
+	if doubt := table.FindPartDoubt(manifest.Range{Partition: "all"}, 0, 119); doubt != manifest.NoDoubt {
+		t.Errorf("doubt %v for rows from before the last version, expected none, as in the known issue", doubt)
+	}
+}
+
 func TestOperationsAreRecentOrPending(t *testing.T) {
 	const definition = `"definition": {"uuid": "u", "database": "default", "name": "t", "shard_count": 2, "version": %d}`
 	pending := func(kind string, previousVersion, version int) []byte {

@@ -25,7 +25,7 @@ func (c *Identifier) prepareEarlierDefaults() {
 	if c.input.Columns != nil || c.input.IsUnordered || c.input.Table.Deduplication.EarlierColumns == nil {
 		return
 	}
-	if !slices.ContainsFunc(c.listShards(), func(shardNumber int) bool { return !c.service.hasPassedFence(c.input.Table, shardNumber) }) {
+	if c.hasPassedFenceInShards() {
 		return
 	}
 	for index, columns := range c.input.Table.Deduplication.EarlierColumns {
@@ -119,7 +119,7 @@ func (c *Identifier) listEarlierContents() (identities []insertid.Identity) {
 		if earlier.isRefused || !earlier.defaults.hasVaryingDefault && earlier.defaults.derived == nil {
 			continue
 		}
-		content := c.makeContentIdentity(&earlier.defaults, c.getSkippedValues())
+		content := c.makeContentIdentity(c.hasher, &earlier.defaults, c.getSkippedValues())
 		for _, scope := range c.listScopes(&earlier.defaults) {
 			identities = append(identities, scope.apply(content))
 		}

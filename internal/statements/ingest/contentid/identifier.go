@@ -57,6 +57,7 @@ type Identifier struct {
 	rowCount        uint64
 	defaults        defaultsHasher
 	earlierDefaults []*earlierDefaults
+	earlierTypes    []*earlierTypes
 	skippedValues   hash.Hash           // Of the results of format.ReaderOptions.RecordSkippedValues. Nil while there is none.
 	skippedColumns  skippedColumnHasher // Replaces skippedValues for binary input.
 
@@ -76,11 +77,17 @@ func (s *Service) NewIdentifier(input *insertid.Input, hasher *insertid.Hasher, 
 	c := &Identifier{service: s, input: input, hasher: hasher, host: host, options: options, window: GetWindow(input.Table)}
 	c.skippedColumns.reserve = host.Reserve
 	c.prepareEarlierDefaults()
+	c.prepareEarlierTypes()
 	return c
 }
 
 // Release ends the use of c.
-func (c *Identifier) Release() { c.defaults.release() }
+func (c *Identifier) Release() {
+	c.defaults.release()
+	for _, earlier := range c.earlierTypes {
+		earlier.hasher.Release()
+	}
+}
 
 // ConfigureReader makes a reader report the values that it skips.
 func (c *Identifier) ConfigureReader(options *format.ReaderOptions) {
@@ -113,7 +120,7 @@ func (c *Identifier) AddBatch(batch *format.Batch, supplied insertid.SuppliedCol
 		}
 		c.defaults.addBatch(table.Columns, tableLayout, isListed, supplied, block, c.rowCount)
 	}
-	err = c.hashEarlierDefaults(batch)
+	err = cmp.Or(c.hashEarlierDefaults(batch), c.hashEarlierTypes(batch, supplied))
 	c.rowCount += uint64(block.RowCount)
 	return err
 }

@@ -35,11 +35,11 @@ func newOriginID() uint64 { return max(rand.Uint64(), 1) }
 
 // makeContentIdentity identifies an insert by its values and skippedValues, or by its bytes if a field was skipped and that is nil.
 // That choice never depends on other inserts. The alias depends on no definition. The table's original columns select the shard.
-func (c *Identifier) makeContentIdentity(defaults *defaultsHasher, skippedValues hash.Hash) insertid.Identity {
-	inputHash, originalHash := c.input.ComputeHash(), defaults.coverVolatile(c.hasher.SumValues(c.input.Table.Deduplication.FirstAddedColumnID))
+func (c *Identifier) makeContentIdentity(hasher *insertid.Hasher, defaults *defaultsHasher, skippedValues hash.Hash) insertid.Identity {
+	inputHash, originalHash := c.input.ComputeHash(), defaults.coverVolatile(hasher.SumValues(c.input.Table.Deduplication.FirstAddedColumnID))
 	content := insertid.Identity{
-		ContentHash: defaults.coverVolatile(c.hasher.SumValues(0)), RoutingID: schema.MakeContentID(originalHash),
-		Window: c.window, Keys: c.hasher.ComputeKeys("", inputHash), IsPositional: c.input.CanMisalignRetry(),
+		ContentHash: defaults.coverVolatile(hasher.SumValues(0)), RoutingID: schema.MakeContentID(originalHash),
+		Window: c.window, Keys: hasher.ComputeKeys("", inputHash), IsPositional: c.input.CanMisalignRetry(),
 	}
 	if inputHash != (schema.ContentHash{}) {
 		if defaults.hasVaryingDefault {
@@ -59,7 +59,7 @@ func (c *Identifier) makeContentIdentity(defaults *defaultsHasher, skippedValues
 
 // ComputeIdentities runs after the last batch, under the definition that has read it.
 func (c *Identifier) ComputeIdentities() {
-	content, scopes := c.makeContentIdentity(&c.defaults, c.getSkippedValues()), c.listScopes(&c.defaults)
+	content, scopes := c.makeContentIdentity(c.hasher, &c.defaults, c.getSkippedValues()), c.listScopes(&c.defaults)
 	token := c.input.FallbackToken
 	if token != "" && c.defaults.derived != nil { // Without a hash of the input, the supplied values confirm another attempt.
 		content.Keys.InputDigest = cmp.Or(content.Keys.InputDigest, insertid.ComputeDigest(token, content.Keys.ValueDigest[:]))
@@ -86,8 +86,9 @@ func (c *Identifier) ComputeIdentities() {
 			c.candidates = append(c.candidates, newLookup(earlierContentLookup, earlier))
 		}
 	}
+	c.addEarlierTypeLookups(scopes[0])
 	if c.hasOtherIdentityIn76083bc() {
-		listed := scopes[0].apply(c.makeContentIdentity(&c.defaults, nil))
+		listed := scopes[0].apply(c.makeContentIdentity(c.hasher, &c.defaults, nil))
 		listed.Refusal = errEqualListedValues
 		c.candidates = append(c.candidates, newLookup(ambiguousLookup, listed))
 	}

@@ -117,6 +117,10 @@ func (c *Identifier) listShards() (shardNumbers []int) {
 	return shardNumbers
 }
 
+func (c *Identifier) hasPassedFenceInShards() bool {
+	return !slices.ContainsFunc(c.listShards(), func(shardNumber int) bool { return !c.service.hasPassedFence(c.input.Table, shardNumber) })
+}
+
 func (c *Identifier) copyToShards(source *lookup) []*lookup {
 	return column.MapSlice(c.listShards(), func(shardNumber int) *lookup {
 		result := *source

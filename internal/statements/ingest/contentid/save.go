@@ -20,6 +20,10 @@ var ErrLookupsOutdated = errors.New("a salvage or a change of the leader has fol
 var (
 	errFallbackTokenConflict = errcode.New(errcode.IncorrectData, "insert_fallback_token was used for other values before a column of the table was dropped")
 
+	// Without a digest key, a user can choose rows whose sums of digests equal those of another INSERT ... SELECT.
+	errUnconfirmedMatch = errcode.New(errcode.IncorrectData, "the deduplication window has an INSERT ... SELECT with the same hash, which cannot be confirmed "+
+		"before `lodestone upgrade finalize`; a retry is saved already, and a new insert needs an insert_deduplication_token")
+
 	errAmbiguousInput = errcode.New(errcode.IncorrectData, "the same input without column names was saved before the columns of the table changed, "+
 		"and now has other values; if this is a new insert and not a retry, list its columns or give it an insert_deduplication_token")
 )
@@ -39,6 +43,8 @@ func (c *Identifier) Save(ctx context.Context, write func(insertid.Request) shar
 	for {
 		switch result := c.attempt(ctx, write); {
 		case errors.Is(result.Err, ErrLookupsOutdated) && !errcode.Is(result.Err, errcode.UnknownStatusOfInsert):
+		case result.Err == nil && result.Duplicate && c.input.IsUnordered && c.service.config.FormatVersion.Get() < clusterformat.Version4:
+			return shard.Outcome{Err: errUnconfirmedMatch}
 		case !errors.Is(result.Err, shard.ErrTokenConflict):
 			return result
 		case repeatsAfterConflict:

@@ -10,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/sql/expr"
+	"lodestone.example/lodestone.git/internal/sql/layout"
 	"lodestone.example/lodestone.git/internal/sql/settings"
 )
 
@@ -259,7 +260,7 @@ func (a *analyzer) findColumnValue(view relation, stored schema.Column, complete
 	if stored.Expression != "" {
 		return a.bindStoredExpression(stored.Expression, stored.GetInsertFunctionVersion(), completed)
 	}
-	return a.addDefaultConstant(stored.Type), nil
+	return a.addConstant("default", stored.Type, layout.NewAbsentValues(&stored, 1)), nil
 }
 
 func (a *analyzer) addDefaultConstant(t *column.Type) sql.Expression {

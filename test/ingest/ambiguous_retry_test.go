@@ -1,0 +1,83 @@
+package ingest_test
+
+import (
+	"fmt"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+)
+
+func TestRetryWithOtherValuesAfterModifyColumnIsRefused(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes[0]
+	const csv, json = "FORMAT CSV\n%d,", `FORMAT JSONEachRow {"id":%d,"x":`
+	for _, c := range []struct{ earlierType, currentType, first, retry string }{
+		{"Float32", "Float64", csv + "0.1", json + "0.1}"},
+		{"Float32", "Nullable(Float64)", json + `0.1} {"id":0,"x":null}`, "FORMAT TSV\n%d\t0.1\n0\t\\N"},
+		{"UInt8", "Nullable(UInt8)", json + "null}", "VALUES (%d, NULL)"},
+		{"Array(Float32)", "Array(Float64)", json + "[0.1]}", "VALUES (%d, [0.1])"},
+		{"Array(UInt8)", "Array(Nullable(UInt8))", json + "[null]}", "VALUES (%d, [NULL])"},
+		{"DateTime", "DateTime64(3)", csv + "2024-01-01 10:00:00.5", json + `"2024-01-01 10:00:00.5"}`},
+		{"DateTime64(1)", "DateTime64(3)", csv + "2024-01-01 10:00:00.56", json + `"2024-01-01 10:00:00.56"}`},
+		{"Decimal(9, 1)", "Decimal(18, 3)", csv + "1.26", json + "1.26}"},
+		{"Float32", "Float64", "SELECT %d, 0.1 ORDER BY ALL", "SELECT %d, 0.1 ORDER BY ALL"},
+	} {
+		t.Run(c.currentType, func(t *testing.T) {
+			makeInserts := func(clause string, firstID int) (requests []client.Request) {
+				for id := firstID; id < firstID+4; id++ { // The values select the shard.
+					requests = append(requests, client.Request{Query: "INSERT INTO t " + fmt.Sprintf(clause, id)})
+				}
+				return requests
+			}
+			replaceTable(t, node, "(id UInt8, x "+c.earlierType+") ORDER BY id")
+			checkNewInserts(t, node, makeInserts(c.first, 1))
+			node.Query(t, "ALTER TABLE t MODIFY COLUMN x "+c.currentType)
+			for _, retry := range makeInserts(c.retry, 1) {
+				checkRefusal(t, node, retry, errcode.IncorrectData, "MODIFY COLUMN")
+			}
+			if c.first != c.retry {
+				checkDuplicates(t, node, makeInserts(c.first, 1))
+			}
+			checkNewInserts(t, node, makeInserts(c.retry, 5))
+			checkDuplicates(t, node, makeInserts(c.retry, 5))
+		})
+	}
+}
+
+// The third insert has the bytes of a retry of the first, and can arrive at the same time.
+func TestExpectedFailureDistinctEqualInsertWithoutTokenCountsOnce(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	replaceTable(t, node, "(amount Int32) ORDER BY amount")
+	runStatements(t, node, "INSERT INTO t VALUES (500)", "INSERT INTO t VALUES (-500)", "INSERT INTO t VALUES (500)")
+	checkRowCount(t, node, "three distinct inserts", 2)
+}
+
+// Each repeat is also the request of a deliberate reload, which has to store its rows.
+func TestExpectedFailureRetryWithTokenIsStoredAgainAfterDropOrExchange(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	const definition = "(id UInt8) PARTITION BY id ORDER BY id"
+	insert := []client.Request{{Query: "INSERT INTO t VALUES (1)", Token: "batch"}}
+	runStatements(t, node, "CREATE TABLE t "+definition, "CREATE TABLE second "+definition, "CREATE TABLE third "+definition)
+	checkNewInserts(t, node, insert)
+	for _, statement := range []string{"ALTER TABLE t DROP PARTITION 1", "EXCHANGE TABLES t AND second", "RENAME TABLE t TO previous, third TO t"} {
+		checkDuplicates(t, node, insert)
+		node.Query(t, statement)
+		checkNewInserts(t, node, insert)
+		checkRowCount(t, node, statement, 1)
+	}
+}
+
+// The value is also the Unix time that the table shows.
+func TestExpectedFailureHourOfTenDigitsIsUnixTime(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	runStatements(t, node, "CREATE TABLE t (hour DateTime('UTC')) ORDER BY hour", "INSERT INTO t FORMAT CSV\n2027030410")
+	if actual, expected := node.Query(t, "SELECT hour FROM t"), "2034-03-27 00:00:10"; actual != expected {
+		t.Errorf("%q, expected %q", actual, expected)
+	}
+}
