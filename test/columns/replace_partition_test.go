@@ -168,6 +168,8 @@ func testInterruptedReplacement(s *session) {
 		})
 	}
 	waitForCopy(false)
+	const readShard = "SELECT count() FROM partial SETTINGS read_scope = 'replica'"
+	shardRowCount := s.Nodes[3].MustExecuteWithRetries(s.t, client.Request{Query: readShard}).Text()
 	var statement sync.WaitGroup
 	var isStopped atomic.Bool
 	defer func() { isStopped.Store(true); statement.Wait() }()
@@ -180,6 +182,9 @@ func testInterruptedReplacement(s *session) {
 	isStopped.Store(true)
 	clustertest.KillNodes(s.ListReplicas(1)...) // Another shard than the first must cancel the replacement.
 	statement.Wait()
+	if actual := s.Nodes[3].MustExecuteWithRetries(s.t, client.Request{Query: readShard}).Text(); actual != shardRowCount {
+		s.t.Errorf("shard 2 has %s rows beside the abandoned copy, expected %s", actual, shardRowCount)
+	}
 	waitForCopy(false)
 	clustertest.StartNodes(s.t, s.ListReplicas(1)[1:]...)
 	s.expectSums("partial", "1 3 3; 2 3 3")

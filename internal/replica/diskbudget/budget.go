@@ -20,6 +20,8 @@ const (
 	journalReserveBytes = 128 << 20
 	mergeReserveBytes   = 384 << 20
 	reserveDivisor      = 10
+	// minJournalReserveBytes is the space of the journal's logs and of one flush. It takes at most a third of a disk.
+	minJournalReserveBytes = 32 << 20
 
 	// bulkIngestThresholdBytes of inserts within bulkIngestWindow make a flood.
 	bulkIngestThresholdBytes = 16 << 20
@@ -70,9 +72,13 @@ func New(filesystem vfs.FS, directory, nodeName string, fetchBytesPerSecond int6
 	}
 }
 
+func getJournalReserve(totalBytes uint64) uint64 {
+	return min(journalReserveBytes, max(totalBytes/reserveDivisor, min(minJournalReserveBytes, totalBytes/3)))
+}
+
 // GetReservedBytes returns the free space of a disk of totalBytes that inserts may not use.
 func GetReservedBytes(totalBytes uint64) uint64 {
-	return min(journalReserveBytes, totalBytes/reserveDivisor) + min(mergeReserveBytes, totalBytes/reserveDivisor)
+	return getJournalReserve(totalBytes) + min(mergeReserveBytes, totalBytes/reserveDivisor)
 }
 
 // Reservation is the free space that a writer has claimed and not yet used.
@@ -184,7 +190,7 @@ func (r *Reservation) claimFreeSpace(sizeBytes, inodeCount uint64) error {
 	if err != nil {
 		return err
 	}
-	keptBytes := min(journalReserveBytes, usage.TotalBytes/reserveDivisor)
+	keptBytes := getJournalReserve(usage.TotalBytes)
 	if r.isInsert {
 		keptBytes = GetReservedBytes(usage.TotalBytes)
 	}

@@ -101,3 +101,11 @@ func TestOnlyInsertReclaimsTemporaryFiles(t *testing.T) {
 		t.Errorf("%d spare bytes, expected %d", actual, spareBytes-1)
 	}
 }
+
+func TestJournalOfSmallDiskHasSpaceForFlush(t *testing.T) {
+	for totalMiB, expectedMiB := range map[uint64]uint64{60: 20, 100: 32, 1000: 100, 1 << 20: 128} {
+		if actualMiB := getJournalReserve(totalMiB<<20) >> 20; actualMiB != expectedMiB {
+			t.Errorf("a disk of %d MiB keeps %d MiB, expected %d", totalMiB, actualMiB, expectedMiB)
+		}
+	}
+}
