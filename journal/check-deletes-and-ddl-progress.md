@@ -22,6 +22,7 @@
 - `LIMIT 0`, `WHERE 0` and `DESCRIBE` on a node that was paused during `ADD COLUMN`, and without a shard or etcd. `system.columns` and `SHOW CREATE TABLE` can lack the column there.
 - `OPTIMIZE` and a `DELETE` beside a replica that is assumed lost, and its return. A rebuild of 3,000 partitions beside a restart and drops.
 - 26 combinations of a value and a default of `lag` and `leadInFrame`, with and without `session_timezone`. They were not compared with ClickHouse.
+- Six kinds of failover and restore with 1 and 401 tables, before and after the fix of [HANG-775](bugs/HANG-775.md): inserts resumed within 1.3 s in both. Thousands of tables were not measured.
 
 ## Changed tests
 
