@@ -9,9 +9,9 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | --- | --- | --- | --- |
 | [LOSS-200](bugs/LOSS-200.md) | After two forced catalogs and a void, a merged file lacks an insert, whose replay or retry succeeds without its rows. | **Fixed.** Voids of earlier releases are not repaired. | The scenarios `abandoned-merge-lacks-insert` and `extracted-file-lacks-insert` |
 | [LOSS-201](bugs/LOSS-201.md) | While a shard is down or slow, an insert that reuses a token for other values is acknowledged, and stays outside the table. | **Fixed** by default. It remains in a table that [asks for the queue](queue-opt-in.md), if no replica with the token answers. | `TestOnlyRequestedQueueTakesInserts` |
-| [LOSS-20](bugs/LOSS-20.md) | An old disk and an old image of etcd's memory fork a shard while its only current replica is down. | **Partly.** It remains if the third replica was cut off throughout, or the image is under 10 s old. | `TestOldDiskWaitsAfterRevertOfEtcdMemory`, `TestExpectedFailureIsolatedReplicaAcceptsRevertOfEtcdMemory` |
+| [LOSS-20](bugs/LOSS-20.md) | An old disk and an old image of etcd's memory fork a shard while its only current replica is down. | **Partly.** It remains if the third replica was cut off throughout, or the image is under 10 s old. Only the second is [indistinguishable](unfixable-cases.md#equal-to-a-harmless-history). | `TestOldDiskWaitsAfterRevertOfEtcdMemory`, `TestExpectedFailureIsolatedReplicaAcceptsRevertOfEtcdMemory` |
 | [LOSS-18](bugs/LOSS-18.md) | After a wipe, two replicas start on old copies of their disks while the third is behind. Later inserts are lost. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** from a restart after a wipe. A witness in another shard was not built. | `TestEmptyOrOldDiskDoesNotOutvoteHolder` for the case with an empty disk |
-| [LOSS-202](bugs/LOSS-202.md) | The older of two processes of a node prevails once etcd has forgotten it, and acts like an old disk. | **Partly.** It remains for a replacement on a copy of the disk, if one peer was cut off throughout. | `TestFrozenProcessExitsAfterWipeAndRestartOfShard`, `TestExpectedFailurePeerThatMissedReplacementCountsFrozenProcess` |
+| [LOSS-202](bugs/LOSS-202.md) | The older of two processes of a node prevails once etcd has forgotten it, and acts like an old disk. | **Partly.** It remains for a replacement on a copy of the disk, if one peer was cut off throughout. [A narrow wait](unfixable-cases.md#equal-to-a-harmless-history) is not yet attempted. | `TestFrozenProcessExitsAfterWipeAndRestartOfShard`, `TestExpectedFailurePeerThatMissedReplacementCountsFrozenProcess` |
 | [LOSS-15](bugs/LOSS-15.md), [LOSS-36](bugs/LOSS-36.md) | After a reset, clickhouse-connect sends only the rest of a file, which is stored. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** on a used connection, or if the rest starts with the column names. The other cases are refused. | `TestResetUploadOfClickHouseConnectSavesAllRows`, `TestRowOfPossibleRemainderIsNoHeader` for the refusals |
 | [LOSS-68](bugs/LOSS-68.md) | clickhouse-go loses flushed rows under `WithCloseOnFlush()`, or at a second `Send`. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** for that option, without a token, and if the first node fails before it has shared the `Flush`. Otherwise **fixed** by a refusal on every node. | `TestRepeatedSendIsRefusedByOtherNode`, `TestGoDriverDiscardsErrorOfCloseOnFlush`, `TestGoDriverOmitsFlushedRowsFromSecondSend` |
 | [LOSS-203](bugs/LOSS-203.md) | A `DELETE` in a test cluster applies to later restores of the original's backups. | **Fixed** | `TestDeleteRecordsOfThreeClusters/histories` |
@@ -19,30 +19,30 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [LOSS-205](bugs/LOSS-205.md) | An incremental backup succeeds on a damaged base, and cannot be restored. | **Fixed** | `TestStatementsOnThreeShards/incremental` |
 | [LOSS-206](bugs/LOSS-206.md) | A truncation of Kafka's log goes unnoticed after `SKIP STREAM` or a forced restore. | **Fixed** | `TestTruncationAfterSkipPauses` |
 | [LOSS-207](bugs/LOSS-207.md) | Two journals are lost while a checkpoint is partial. The shard needs a flag that can fork it. | **Fixed** | The scenario `restore-without-replica-and-lost-holders` |
-| [LOSS-208](bugs/LOSS-208.md) | A retry without a token, or of a stream's batch, is told that it is saved, although a forced restore has lost some of its rows. | **Partly.** A batch with other boundaries still gets code 235. | `TestRetryWithoutTokenIsToldOfLostPartition`, `TestHeldBatchReturnsOffsetsWithoutRows` |
+| [LOSS-208](bugs/LOSS-208.md) | A retry without a token, or of a stream's batch, is told that it is saved, although a forced restore has lost some of its rows. | **Partly.** A batch with other boundaries still gets code 235. That is not yet attempted, and [not indistinguishable](unfixable-cases.md#after-a-forced-restore). | `TestRetryWithoutTokenIsToldOfLostPartition`, `TestHeldBatchReturnsOffsetsWithoutRows`, `TestExpectedFailureOverlapHidesVoidedRows` |
 | LOSS-209 | The size guard of drops takes a shard that is silent for 2 s as empty. | **Fixed** with [LOSS-310](bugs/LOSS-310.md) | `TestDropGuardCountsEveryRow` |
 | LOSS-210 | Distinct equal inserts without tokens count once in a `Replicated` table: 500, -500 and 500 sum to 0. | **[Indistinguishable](unfixable-cases.md#inserts-upgrades-and-clones)** from a retry. [Tables without `ENGINE`](content-identity-package.md) no longer deduplicate. | `TestExpectedFailureDistinctEqualInsertWithoutTokenCountsOnce` |
 | [LOSS-13](bugs/LOSS-13-backup.md) | `ATTACH BACKUP` takes a new insert without a token for an equal dropped one of uncertain age, and skips rows. | **Fixed** by a refusal of that load. If a retry of uncertain age is frozen and dropped too, a load of both backups counts it twice. | `TestLoadBesideEqualInsertOfUncertainAgeIsRefused`, `TestStatementsOnThreeShards/uncertain` |
 | [LOSS-211](bugs/LOSS-211.md) | A first row of strings such as `type,x` is taken for a header, and a line of only separators is skipped. | **Partly.** That row is refused. The line is still skipped, because it equals the empty row of a spreadsheet. | `TestLineWithColumnNameIsNotAlwaysHeader` |
-| [LOSS-212](bugs/LOSS-212.md) | After a void, a staged last copy is deleted because its first block ID was never logged. | **Partly.** A replay that is staged after the void is judged as before, but its source stays on disk. | The scenario `last-copy-follows-unlogged-block` |
+| [LOSS-212](bugs/LOSS-212.md) | After a void, a staged last copy is deleted because its first block ID was never logged. | **Partly.** A replay that is staged after the void is judged as before, but its source stays on disk. That is not yet attempted, and [not indistinguishable](unfixable-cases.md#after-a-forced-restore). | The scenario `last-copy-follows-unlogged-block`, `TestExpectedFailureReplayStagedAfterVoidIsRemoved` |
 | [LOSS-07](bugs/LOSS-07.md) | Parts that v0.2 has merged keep changed values of an added column. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** from values that a client supplied | `TestColumnsOfFormat1KeepTheirValues` for unmerged parts |
 | [WRONG-200](bugs/WRONG-200.md) | One `--abandon-ddl` gives up a `DELETE`, and a second brings it back. Replicas keep the deleted rows. | **Fixed** after finalization, for a finished delete by a refusal ([WRONG-450](bugs/WRONG-450.md)). It remains for that if the second command is interrupted, or the abandoned catalog is gone. | `TestReinstatedDeleteReachesMergedParts`, `TestReinstatedFinishedDeleteHoldsMergedParts` |
-| [WRONG-201](bugs/WRONG-201.md) | A view counts the retry of a dropped or expired insert again, after a `RESTORE` or the loss of all journals. | **Partly.** [A `RESTORE`](bugs/WRONG-201-restore.md) is fixed, except from backups of v0.4. After lost journals the retry is refused, except after a `TRUNCATE` and in three other cases. | `TestStatementsOnThreeShards/counted`, `TestViewDoesNotCountRetryAfterLossOfJournals`, `TestExpectedFailureViewCountsRetryAfterTruncateAndLossOfJournals` |
+| [WRONG-201](bugs/WRONG-201.md) | A view counts the retry of a dropped or expired insert again, after a `RESTORE` or the loss of all journals. | **Partly.** [A `RESTORE`](bugs/WRONG-201-restore.md) is fixed, except from backups of v0.4. After lost journals the retry is refused. After a `TRUNCATE`, or beside newer rows, it is **[indistinguishable](unfixable-cases.md#after-a-forced-restore)** in the present format, not yet checked by anyone else. A queued retry, and an intact registry, are not yet attempted. | `TestStatementsOnThreeShards/counted`, `TestViewDoesNotCountRetryAfterLossOfJournals`, `TestExpectedFailureViewCountsRetryAfterTruncateAndLossOfJournals` |
 | [WRONG-202](bugs/WRONG-202.md) | After `ADD SHARDS` and a second forced restore, `--keep-unproven` counts a retried token twice. | **Fixed** | `TestSecondForcedRestoreListsMovedTokens` |
 | [WRONG-203](bugs/WRONG-203.md) | A retry that overtakes its queued copy after `ADD COLUMN` stores other values. | **Fixed** | `TestRetryDoesNotOvertakeQueuedCopy` |
 | [WRONG-204](bugs/WRONG-204.md) | `RESTORE` revives deleted rows if the newest records of deletes are lost and the table is gone. | **Fixed** for lost records. To a cluster that never had the table, an older copy of the whole destination is indistinguishable from a current one. | `TestDeleteRecordsOfThreeClusters/ends` |
 | [WRONG-205](bugs/WRONG-205.md) | A `DELETE` silently keeps a row for which its condition fails. | **Fixed:** the statement is refused, or the row is reported. | `TestUncheckedRowsAreKeptAndReported` |
 | [WRONG-206](bugs/WRONG-206.md) | After `--assume-lost`, and beside held inserts, results lack saved rows without a mark. | **Fixed** by a mark or a refusal. Across an election that needs cluster format version 5. | `TestElectionKeepsPendingSalvage`, `TestAssumedLostReplicaReturnsItsRowsOnce`, `TestHeldInsertRefusesStatementsThatNeedEverySavedRow` |
-| [WRONG-207](bugs/WRONG-207.md) | An old disk replays an insert that the operator has discarded. | **Partly.** Salvage does not wait for the record of a replica that is assumed lost. | `TestOldDiskWaitsForOnlyRecordOfDiscard`, `TestDiscardOutlivesDisksThatHaveRunIt` |
+| [WRONG-207](bugs/WRONG-207.md) | An old disk replays an insert that the operator has discarded. | **Fixed** by a wait or a hold. A discard from before finalization is still forgotten with the last disk that has its record. | `TestOldDiskWaitsForOnlyRecordOfDiscard`, `TestDiscardOutlivesDisksThatHaveRunIt`, `TestOldDiskHoldsInsertAfterLostRecordOfDiscard` |
 | WRONG-208 | `2027030410`, meant as `YYYYMMDDhh`, is stored as a time in 2034. | **[Indistinguishable](ambiguous-input.md)** from a Unix time, by its value | `TestExpectedFailureHourOfTenDigitsIsUnixTime` |
 | [WRONG-42](bugs/WRONG-42.md), [WRONG-51](bugs/WRONG-51.md) | clickhouse-connect returns a cut result as whole or as empty. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** for the server: only the driver sees the cut. | `TestOnlyLastChunkEndsBetweenBlocks` for a cut without a proxy |
 | [LOSS-37](bugs/LOSS-37.md), [WRONG-35](bugs/WRONG-35.md), [WRONG-97](bugs/WRONG-97.md) | Two drivers repeat an `INSERT` after a lost reply, which doubles it without a token. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** from a new insert, except for clickhouse-connect's repeat on a new connection to the same node | `TestRepeatedCommandIsStoredOnce` for that exception |
 | [WRONG-86](bugs/WRONG-86.md) | A retry without a token is doubled after overload has refused it for a whole window. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** for the shard. A prototype in the refusing node refused new inserts too. | `TestOnlyTokenOutlastsWindowOfRefusedAdmission`, `TestRetryThatShardNeverSawIsNewAfterWindow` |
 | [LOSS-51](bugs/LOSS-51.md), [WRONG-07](bugs/WRONG-07.md), [WRONG-45](bugs/WRONG-45.md), WRONG-209 | A retry without a token is doubled if an omitted `DEFAULT now()` has changed, or if it is encoded again after `DROP COLUMN`, in another format, or after `MODIFY COLUMN`. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** in the first two cases. **[An attempt failed](unfixable-cases.md#inserts-upgrades-and-clones)** for the empty field of CSV and TSV. **[Fixed](bugs/WRONG-209.md)** by a refusal after `MODIFY COLUMN`. | `TestInsertWithOtherValueOfDefaultIsNew`, `TestInsertWithoutValueOfDroppedColumnIsNew`, `TestAbsentAndEmptySkippedFieldsAreDistinct`, `TestRetryWithOtherValuesAfterModifyColumnIsRefused` |
 | WRONG-210 | A retry with a token is stored again after `DROP PARTITION`, and in the other table after `EXCHANGE` or `RENAME`. | **[Indistinguishable](unfixable-cases.md#inserts-upgrades-and-clones)** from a reload | `TestExpectedFailureRetryWithTokenIsStoredAgainAfterDropOrExchange` |
-| WRONG-211 | After two forced restores, two shards can store the same offsets of a stream. `doubled_ranges` only lists them. | **Not yet attempted** | None |
-| WRONG-212 | `--keep-unproven`, `--omit-unproven` and replays can publish part of an insert, a refused one, or dropped rows. | **Not yet attempted.** The operator decides in each case. | None |
-| [WRONG-213](bugs/WRONG-213.md) | An insert of unknown outcome appears hours later, by salvage. | **Partly.** It is held, except after a forced restore or an uncertain epoch start. | The scenario `unacknowledged-insert-after-trim`, `TestExpectedFailureUnacknowledgedInsertAppearsAfterFork` |
+| [WRONG-211](bugs/WRONG-211.md) | After two forced restores, two shards can store the same offsets of a stream. `doubled_ranges` only lists them. | **Fixed** by a stale mark, which lasts until an operator has corrected the rows. Reads that forbid stale results still answer, with both copies. | `TestDoubledOffsetsMarkResultsUntilSkip` |
+| WRONG-212 | `--keep-unproven`, `--omit-unproven` and replays can publish part of an insert, a refused one, or dropped rows. | **[Indistinguishable](unfixable-cases.md#after-a-forced-restore)**, not yet checked by anyone else. Without the operator's flag the shard refuses or holds. One command that was certain to be wrong is [refused](bugs/WRONG-871.md). | `TestFromPartsStopsAtInsertThatLacksPartition`, `TestFromPartsHoldsRefusedInsertThatWasNotUnstaged`, `TestRestoreFromPartsKeepsExpiredRowsDropped` |
+| [WRONG-213](bugs/WRONG-213.md) | An insert of unknown outcome appears hours later, by salvage. | **Fixed** by a hold. After a forced restore or an uncertain epoch start it is **[indistinguishable](unfixable-cases.md#after-a-forced-restore)**, not yet checked by anyone else. | The scenario `unacknowledged-insert-after-trim`, `TestExpectedFailureUnacknowledgedInsertAppearsAfterFork` |
 | [WRONG-81](bugs/WRONG-81.md), [WRONG-98](bugs/WRONG-98.md) | The retry of an insert that v0.3 has saved under a fallback token can be doubled. So can an asynchronous one across mixed builds. | **[Fixed](fallback-token-origin.md#attempts-that-76083bc-has-saved)** by a held insert for the salvage, unless a default that derives from `now()` has changed. **[Indistinguishable](unfixable-cases.md#inserts-upgrades-and-clones)** after the window, and for the asynchronous insert. | `TestSalvageHoldsFallbackInsertThatPreviousReleaseCanHaveSavedAgain`, `TestFallbackTokenOfPreviousReleaseMatchesOnlyItsBytesAfterWindow` |
 | [WRONG-20](bugs/WRONG-20.md), WRONG-214 | `--from-parts` returns rows that expired under v0.1. Before finalization, a leader of v0.3 keeps unproven rows without asking. | **[An attempt failed](bugs/WRONG-20.md#changes-of-the-ttl-under-v01)** for v0.1: it held saved rows that had not expired. **Fixed** for v0.3, beside which an upgraded node [refuses the flags](bugs/WRONG-214.md). A node of v0.3 still accepts them. | `TestExpectedFailureRowsThatExpiredUnderFormat1AreNotDoubted`, `TestForcedRestoreIsRefusedBesideVersion3` |
 | [WRONG-105](bugs/WRONG-105.md) | An omitted `Date32` is 1970-01-01, where ClickHouse often has 1900-01-01. | **Fixed** for columns from cluster format version 5. Older ones keep their values. | `TestAbsentDate32IsMinimumDate` |

@@ -10,7 +10,9 @@ ClickHouse here is the embedded 26.7, with `non_replicated_deduplication_window`
 | Case | Verdict | Reason | ClickHouse |
 | --- | --- | --- | --- |
 | [LOSS-18](bugs/LOSS-18.md), [WRONG-34](bugs/WRONG-34.md): two old disks and a wipe | Stands | In the test, the third replica is down from before the copy, so no disk has a trace of the later entries. A higher etcd revision also follows any other write. A refusal would stop every restart after a wipe. | Not run |
-| [LOSS-20](bugs/LOSS-20.md), [LOSS-202](bugs/LOSS-202.md): what remains of them | Not yet checked by anyone else | Each needs a running replica that was cut off throughout. It then sees a restart, or a wipe, with one replica down. A refusal would stop those. | Does not apply |
+| [LOSS-20](bugs/LOSS-20.md): an image of etcd's memory under 10 s old | Stands, by reading | Its clock is within the tolerance of a healthy coordinator, so the bytes and the times equal those of a restart with one replica down. | Does not apply |
+| LOSS-20: the third replica was cut off since the image | **Does not stand**, by reading | The clock proof fails in that history, and is ignored only because the replica is `verified`. That replica also knows that it has not read etcd for as long as the image is old. A wait that needs both signs would stop a harmless restart only beside a dead replica, a paused or wrong clock of a coordinator, and an outage of etcd for the survivor. It is not built. | Does not apply |
+| [LOSS-202](bugs/LOSS-202.md): one peer was cut off throughout | **Does not stand**, by reading | A harmless history with the same state exists, but it is not any wipe with one replica down. In it, the two voters have heard neither each other nor etcd for as long as a replacement takes, and the peer can measure that. To treat them as restarted then would stop only that rare case, as the fault model already does for a restarted voter. It is not built. The test shows only that the peer counts the process, and no fork. | Does not apply |
 | [LOSS-51](bugs/LOSS-51.md): an omitted `DEFAULT now()` has changed | Stands | A retry and a second event are the same bytes at the same time. | 2 rows. With `today()` unchanged, 1. |
 | LOSS-51: 17 drops of such columns; a salvage after the drop | **Does not stand** | The value is the same there. The cluster had forgotten the column, or did not look. Both are now refused: `TestDropOfVaryingDefaultWaitsForWindowAfterSixteen`, `TestSalvageHoldsInsertAfterDropOfVaryingDefault`. | 2 rows after one drop |
 | [WRONG-07](bugs/WRONG-07.md): encoded again after `DROP COLUMN` | Stands | `(1)` can repeat `(1, 7)` or have been `(1, 8)`. The stored hash covers the dropped value, so a refusal cannot be limited to rows that match. It would stop all inserts without a token for a window after each drop. | 2 rows; 1 without the drop |
@@ -31,6 +33,27 @@ Nobody else has checked these yet.
 | [WRONG-81](bugs/WRONG-81.md): a fallback token of v0.3, in other bytes after the window | An equal insert with another fallback token. [The record cannot show the token.](fallback-token-origin.md#attempts-that-76083bc-has-saved) | Every equal insert with a new fallback token, at any age | `TestFallbackTokenOfPreviousReleaseMatchesOnlyItsBytesAfterWindow` |
 | An asynchronous retry across v0.3 and a later build | A second, equal asynchronous insert, which the later build stores by default. In the other direction the retry reaches v0.3, which cannot be changed. | Equal asynchronous inserts, which that default exists to keep | `TestAsynchronousLoadStatesItsDeduplication` for the setting that avoids it |
 | CRASH-200: a clone with the original's host names on its etcd | A site is cut off from everything but etcd, and its volumes start elsewhere under the same names. The newer processes must end the older ones. A directory of v0.3 has no address, so its copy equals its own upgrade. | [An ID of the machine](copies.md#what-tells-a-copy-from-the-original) changes at each start of a container, and a cloned machine keeps it. The original cannot just keep running, because both would write to its keys. | `TestExpectedFailureUndeclaredCloneEndsNodesOfOriginal`, with moved copies |
+
+## After a forced restore
+
+Nobody else has checked these arguments yet. Each names two histories that leave the same bytes on every disk that can be read.
+
+| Case | The two histories | Why no refusal fits |
+| --- | --- | --- |
+| [WRONG-213](bugs/WRONG-213.md): an insert of unknown outcome appears | The leader journals an insert, and stops. In one, a follower has journaled it too, and the client has its reply. In the other, neither message arrived. That follower's disk is then lost. The leader stores nothing between the acknowledgement of its follower and its reply. | The first is a saved insert, which salvage must return. Only the last entries of a journal are in doubt, but under load each fork has some, so each would need an operator, and refuse sequential reads until then. To hold only those is possible if the journal has a later commit index; that is a trade, which [held-inserts.md](held-inserts.md) has rejected. |
+| WRONG-212: part of an insert | A part names two partitions, and only one is on a disk. The other was destroyed, or the TTL had dropped it in a journal that is lost. | The shard already refuses inserts and reads until an operator decides. To refuse the flag too would lose the last copy of saved rows in the second history. |
+| WRONG-212: a refused insert | A staged file has no entry. Its entry was in the journals that are lost, or was never written. | It is held. Only its client knows the reply, and a replay is the only way to return a saved one. |
+| WRONG-212: dropped rows | The adopted disk has rows from before a change of the TTL. The lost replicas had dropped them, or had not reached them yet. | As in the first case: the flag is the answer to a refusal. |
+| WRONG-212: a view counts a replay again | The source has lost its record of an insert. The archive in the target has its rows, or equal rows of another insert: an archive names no inserts. | It is held as `counted`. Without a replay, the source lacks saved rows. |
+| [WRONG-201](bugs/WRONG-201.md): a retry after a `TRUNCATE`, or beside newer rows | Token A was counted and truncated, or token B with the same rows was. All journals are lost, and A arrives. | A refusal would stop every insert with a token into that source for 30 days. This holds only for the present format: records in part files would separate the two, and were not tried. |
+
+These remainders are **not** of that kind, and nobody has attempted them:
+
+| Case | What separates it | What a fix needs |
+| --- | --- | --- |
+| WRONG-201: a queued retry, or an intact registry | The same drops that refuse a direct retry | That check in the delivery, and the table version of the loss in the manifest |
+| [LOSS-208](bugs/LOSS-208.md): a batch with other boundaries gets code 235 | The block ID index has the offsets of each voided batch. | A scan of that index after each void. Code 36 for every overlap after a void would be wrong: its producer sends those rows with a token, which doubles the ones that were not lost. |
+| [LOSS-212](bugs/LOSS-212.md): a replay that is staged after the void | The other block IDs in the file | A name with an ID that has a voided record, or a read of the file outside the replica's mutex |
 
 ## Defects of a driver
 

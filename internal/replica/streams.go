@@ -23,6 +23,9 @@ func (g *group) addStreamProblems(status *shard.GroupStatus) {
 	}
 	status.StreamPause = stream.FindPause(streams.State, streams.Table)
 	status.HasStreams = len(streams.State.Consumed)+len(streams.Table.Streams.Placements) > 0
+	if doubled := stream.ListUnresolved(streams.Table.Streams); doubled != nil {
+		status.DoubledOffsets = fmt.Sprint(doubled[:min(len(doubled), 3)])
+	}
 	if misplaced := streams.ListMisplaced(); misplaced != nil {
 		status.MisplacedOffsets = fmt.Sprint(misplaced[:min(len(misplaced), 3)])
 	}

@@ -7,7 +7,11 @@
 **Fix.** Before it can write, salvage needs the lists of both peers. And each process of a shard that has given up rows copies its peers' lists, so a discard outlives the replacement of every disk.
 Waiting alone would have missed two disks that are replaced in turn.
 
-**Left.** Salvage does not wait for a replica that `--assume-lost` has given up, until the log shows that it has rejoined. After `--from-parts`, reads wait for the salvage, so they would wait for that replica too.
+**A record that no disk has.** Salvage does not wait for a replica that `--assume-lost` has given up, because reads after `--from-parts` would wait for it too. And all three records can be lost.
+So a discard now first commits a random marker to the catalog, which the disks store beside its keys. If salvage finds a marker of the catalog in no list, it holds every earlier insert as `reappeared`.
+The keys themselves are not in the catalog, because their number has no bound. A discard therefore needs the catalog's quorum, and one that fails after its entry can cause such holds.
+
+**Left.** A discard before the finalization of cluster format version 5 has no marker, and `--abandon-ddl` can give one up.
 
 | Rejected | Because |
 | --- | --- |
@@ -16,4 +20,4 @@ Waiting alone would have missed two disks that are replaced in turn.
 
 **Cost.** Salvaged rows return only once a replica that is down has started, if necessary on an empty disk. Two calls for each such table at a start.
 
-**Tests.** `TestOldDiskWaitsForOnlyRecordOfDiscard`, `TestDiscardOutlivesDisksThatHaveRunIt`.
+**Tests.** `TestOldDiskWaitsForOnlyRecordOfDiscard`, `TestDiscardOutlivesDisksThatHaveRunIt`, and `TestOldDiskHoldsInsertAfterLostRecordOfDiscard`, which failed on the previous build.

@@ -101,6 +101,21 @@ func TestOldDiskWaitsForOnlyRecordOfDiscard(t *testing.T) {
 	f.requireCommand("salvage list", 2, "reappeared")
 }
 
+// No disk has the record of the discard any more when the old one returns.
+func TestOldDiskHoldsInsertAfterLostRecordOfDiscard(t *testing.T) {
+	t.Parallel()
+	f, _ := startWithBatch(t)
+	oldDirectory := f.discardBesideOldDisk()
+	for _, node := range f.Nodes[:2] {
+		require.NoError(t, os.Remove(findDiscardLists(t, node)[0]))
+	}
+	f.startWithOldDisk(f.Nodes[2], oldDirectory)
+	f.verifyReplicas()
+	f.requireCommand("salvage list", 2, "reappeared")
+	f.requireCommand("salvage discard --all", 0, "Given up: 1 insert")
+	f.verifyReplicas()
+}
+
 // Both other disks are replaced, one at a time, before the old one returns.
 func TestDiscardOutlivesDisksThatHaveRunIt(t *testing.T) {
 	t.Parallel()

@@ -31,6 +31,8 @@ type StreamPlacement struct {
 	SkippedTo uint64
 	// Doubled holds the offsets that RESUME STREAMS has found in two shards.
 	Doubled OffsetSet
+	// Unresolved holds those of Doubled that no later SKIP STREAM has passed. Results are marked until then.
+	Unresolved OffsetSet `json:",omitempty"`
 }
 
 // StreamSegment assigns the offsets from From to Shard.

@@ -47,6 +47,14 @@ type Table struct {
 	StartVersion uint64
 	// LossPosition, if not zero, is of this shard's history, after its last forced restore or void. See Manifest.HasUnrecordedLoss.
 	LossPosition Position
+	// Discards holds each `lodestone salvage discard` in this shard, by ascending version.
+	Discards []Discard
+}
+
+// Discard is the record of a command that has given up held inserts. Only the disks of the shard record which ones, together with Marker.
+type Discard struct {
+	Marker  uint64 // Random.
+	Version uint64 // It is above that of each discarded insert.
 }
 
 // GetGenerationID returns the last of GenerationIDs, or 0.

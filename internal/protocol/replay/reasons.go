@@ -54,7 +54,7 @@ var holdDescriptions = map[Reason]string{
 	Archive:    "it can be an archive of a materialized view, which can have counted the same inserts again since; compare the table with the source of the view",
 	Moved:      "ADD SHARDS has moved its token, so another shard can have it too; a replay looks there first",
 	Deleted:    "it precedes a DELETE whose condition has been erased, so a replay can return deleted rows; repeat the DELETE afterwards",
-	Reappeared: "an operator has discarded another copy of it",
+	Reappeared: "an operator has discarded another copy of it, or it precedes a discard whose record is lost",
 	Equal:      "the table has an insert with the same values, which can be its retry; if there were two, send one again with a new token",
 	Conflict:   "the table has its token with other values, or only a part of it in other partitions; send the absent rows with a new token",
 	Overlap:    "its stream has consumed some of its offsets, possibly with other batches; a replay needs all to be consumed, and none to have rows in the table",

@@ -23,6 +23,7 @@ const (
 // Files from after the last loss do not count.
 func (g *Group) addCompleteness(reply *Reply) {
 	state := g.manifest
+	reply.MayLackRows = reply.MayLackRows || g.mayHaveDoubledRows() // The same mark says that the result can be wrong.
 	if !state.HasLoss() {
 		return
 	}

@@ -50,7 +50,8 @@ type leadership struct {
 	throughput      insertqueue.Throughput
 	inSyncSince     time.Duration // Of the preferred leader.
 	leastImpairedAt time.Duration // When no less impaired successor existed last.
-	salvageIndex    uint64        // Of the last proposed entry with a manifest.SalvageProgress.
+	doubledRows     doubledRowsCache
+	salvageIndex    uint64 // Of the last proposed entry with a manifest.SalvageProgress.
 }
 
 // handover is a planned end of the epoch.

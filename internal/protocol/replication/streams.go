@@ -21,6 +21,22 @@ func (g *Group) DescribeStreams(selector stream.Selector) *stream.Snapshot {
 	return snapshot
 }
 
+// doubledRowsCache has the result of stream.Shard.MayHaveDoubledRows, which visits every stream, and which no batch changes.
+type doubledRowsCache struct {
+	table    *manifest.Table
+	version  uint64 // Of the manifest.
+	mayExist bool
+}
+
+// mayHaveDoubledRows runs on a leader.
+func (g *Group) mayHaveDoubledRows() bool {
+	cache := &g.leadership.doubledRows
+	if cache.table != g.table || cache.version != g.manifest.Version {
+		*cache = doubledRowsCache{table: g.table, version: g.manifest.Version, mayExist: g.GetStreamShard().MayHaveDoubledRows()}
+	}
+	return cache.mayExist
+}
+
 // maySalvageRows reports whether a replica has files to salvage, or has not journaled the last forced epoch start.
 func (g *Group) maySalvageRows() bool {
 	forcedIndex := g.manifest.GetForcedIndex()

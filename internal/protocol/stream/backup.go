@@ -47,10 +47,13 @@ func ListPlacementOperations(catalog schema.StreamCatalog) (operations []Operati
 		if placement.FirstOffset != nil {
 			operations = append(operations, Operation{Kind: Begin, Name: name, Offsets: schema.OffsetRange{From: *placement.FirstOffset}})
 		}
+		for _, offsets := range placement.Doubled {
+			operations = append(operations, Operation{Kind: Double, Name: name, Offsets: offsets})
+		}
 		if placement.SkippedTo != 0 {
 			operations = append(operations, Operation{Kind: Skip, Name: name, Offsets: schema.OffsetRange{To: placement.SkippedTo}})
 		}
-		for _, offsets := range placement.Doubled {
+		for _, offsets := range placement.Unresolved { // The Skip can have resolved them.
 			operations = append(operations, Operation{Kind: Double, Name: name, Offsets: offsets})
 		}
 	}

@@ -64,10 +64,11 @@ func Apply(catalog schema.StreamCatalog, version uint64, operations []Operation)
 			placement.ReleaseVersion, placement.TargetShard, placement.StartTag = 0, 0, operation.Tag
 		case Skip:
 			placement.SkippedTo = max(placement.SkippedTo, operation.Offsets.To)
+			placement.Unresolved = placement.Unresolved.Subtract(schema.OffsetSet{operation.Offsets})
 		case Assign:
 			placement.Segments, placement.StartTag = placement.assignOffsets(operation.Offsets, operation.Shard), 0
 		case Double:
-			placement.Doubled = placement.Doubled.Add(operation.Offsets)
+			placement.Doubled, placement.Unresolved = placement.Doubled.Add(operation.Offsets), placement.Unresolved.Add(operation.Offsets)
 		case Begin:
 			placement.FirstOffset = &operation.Offsets.From
 		case Claim:
@@ -138,9 +139,10 @@ func (e Evidence) PlanRelease(name string, targetShard int) ([]Operation, error)
 	return []Operation{{Kind: Release, Name: name, Shard: targetShard}}, nil
 }
 
-// PlanSkip returns the operations that close the offsets of a stream below end to producers, or nil if they are closed.
+// PlanSkip returns the operations that close the offsets of a stream below end to producers, or nil if they are closed and resolved.
 func (e Evidence) PlanSkip(name string, end uint64) ([]Operation, error) {
-	if end <= GetPlacement(e.Table.Streams, name).SkippedTo {
+	placement := GetPlacement(e.Table.Streams, name)
+	if end <= placement.SkippedTo && (len(placement.Unresolved) == 0 || end <= placement.Unresolved[0].From) {
 		return nil, nil
 	}
 	skipped := schema.StreamRange{Name: name, OffsetRange: schema.OffsetRange{To: end}}

@@ -52,6 +52,21 @@ func (s Shard) ListMisplaced() (misplaced []schema.StreamRange) {
 	return misplaced
 }
 
+// ListUnresolved returns the offsets that two shards have stored, and whose rows no operator has corrected.
+func ListUnresolved(catalog schema.StreamCatalog) (unresolved []schema.StreamRange) {
+	for _, name := range slices.Sorted(maps.Keys(catalog.Placements)) {
+		for _, offsets := range catalog.Placements[name].Unresolved {
+			unresolved = append(unresolved, schema.StreamRange{Name: name, OffsetRange: offsets})
+		}
+	}
+	return unresolved
+}
+
+// MayHaveDoubledRows reports whether a result with the rows of the shard and of the others can count an offset twice.
+func (s Shard) MayHaveDoubledRows() bool {
+	return s.ListMisplaced() != nil || s.Table != nil && ListUnresolved(s.Table.Streams) != nil
+}
+
 // BatchRecord is the insert record of a batch in one file.
 type BatchRecord struct {
 	schema.OffsetRange

@@ -198,6 +198,7 @@ func TestResumeReportsDoubledOffsets(t *testing.T) {
 	table.Streams = Apply(table.Streams, 1, operations)
 	expected := schema.StreamPlacement{
 		Segments: []schema.StreamSegment{{Shard: 1}, {From: 10, Shard: 2}, {From: 20, Shard: 1}, {From: 30, Shard: 2}}, Doubled: schema.OffsetSet{{From: 10, To: 20}},
+		Unresolved: schema.OffsetSet{{From: 10, To: 20}},
 	}
 	if difference := cmp.Diff(expected, table.Streams.Placements["s"]); err != nil || difference != "" || shard.ListMisplaced() != nil {
 		t.Errorf("error %v, misplaced offsets %v, placement (-expected +actual):\n%s", err, shard.ListMisplaced(), difference)

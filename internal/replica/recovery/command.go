@@ -22,6 +22,10 @@ type Command struct {
 	NodeNames  []string // The replicas of the group.
 	Action     Action
 	IsSelected func(HeldInsert) bool
+	// RecordDiscard, if not nil, precedes a discard, and returns its manifest.Discard.Marker, or 0.
+	RecordDiscard func() (marker uint64, _ error)
+
+	discardMarker uint64
 }
 
 // CommandResult has only selected inserts, in the order of their IDs.
@@ -51,6 +55,11 @@ func (c Command) Run(ctx context.Context) (result CommandResult, err error) {
 	if c.Action == Discard {
 		if err := c.checkCanDiscard(answers); err != nil {
 			return result, err
+		}
+		if c.RecordDiscard != nil {
+			if c.discardMarker, err = c.RecordDiscard(); err != nil {
+				return result, fmt.Errorf("nothing was discarded: %w", err)
+			}
 		}
 	} else {
 		// The replica with the most shares of an insert goes first, so that one entry has them all.
@@ -110,7 +119,7 @@ func (c Command) askReplicas(ctx context.Context, action Action, ids []string) [
 }
 
 func (c Command) askReplica(ctx context.Context, nodeName string, action Action, ids []string) (answer replicaAnswer) {
-	stream, err := HeldMethod.Open(ctx, c.PeerClient, nodeName, &HeldRequest{Table: c.TableUUID, Action: action, IDs: ids})
+	stream, err := HeldMethod.Open(ctx, c.PeerClient, nodeName, &HeldRequest{Table: c.TableUUID, Action: action, IDs: ids, DiscardMarker: c.discardMarker})
 	if err == nil {
 		defer stream.Close()
 		err = stream.Receive(&answer.pendingCount)

@@ -32,7 +32,7 @@ var DiscardsMethod = peer.NewStreamMethod[string]("replica.discarded-keys").With
 // discardList is the content of Config.DiscardListPath. A merged file can have inserts with different decisions, so a discard is
 // recorded for each share, by two keys. That of getCopyKey gives up the rows in the files that the operator has seen. That of
 // getShareKey only makes salvage hold them if it finds them again: on an old disk, or after a backup has returned them to the table.
-// The list also has the getReplayKey of each queued share that an operator has replayed.
+// The list also has the getReplayKey of each queued share that an operator has replayed, and the marker of each manifest.Discard.
 type discardList struct {
 	ShareKeys []uint64 `json:"share_keys"`
 	// PeerKeys are copies of the peers' lists, so that a discard outlives the disks that have run it. They give up no file of this replica.
@@ -149,7 +149,15 @@ func (p *salvagePass) loadDiscards(ctx context.Context, files []*replay.File) er
 	}
 	peerKeys, err := p.fetchPeerKeys(ctx, required)
 	isDiscarded := makeKeySet(list.ShareKeys, list.PeerKeys, peerKeys)
-	p.history.WasDiscarded = func(share replay.Share) bool { return isDiscarded[getShareKey(share.File, share.Insert)] }
+	var unknownBelow uint64 // No list that was read has a discard of this version, so it can have given up any earlier insert.
+	for _, discard := range p.history.Table.Discards {
+		if !isDiscarded[discard.Marker] {
+			unknownBelow = discard.Version
+		}
+	}
+	p.history.WasDiscarded = func(share replay.Share) bool {
+		return isDiscarded[getShareKey(share.File, share.Insert)] || share.TableVersion < unknownBelow
+	}
 	return err
 }
 

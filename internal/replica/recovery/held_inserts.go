@@ -74,6 +74,8 @@ type HeldRequest struct {
 	Table  string
 	Action Action
 	IDs    []string
+	// DiscardMarker is the manifest.Discard.Marker of a Discard, or 0.
+	DiscardMarker uint64 `cbor:",omitempty"`
 }
 
 // HandleHeld serves HeldMethod.
@@ -91,7 +93,7 @@ func (g *Salvager) HandleHeld(ctx context.Context, request *HeldRequest, stream 
 			return p.replayHeldInserts(ctx, isSelected)
 		})
 	case Discard:
-		err = g.runPass(ctx, func(p *salvagePass) error { return p.discardHeldInserts(ctx, isSelected) })
+		err = g.runPass(ctx, func(p *salvagePass) error { return p.discardHeldInserts(ctx, isSelected, request.DiscardMarker) })
 	default:
 		err = errcode.New(errcode.BadArguments, "unknown action %q, expected %s, %s or %s", request.Action, List, Replay, Discard)
 	}
@@ -206,7 +208,7 @@ func (p *salvagePass) replayHeldInserts(ctx context.Context, isSelected map[stri
 	return err
 }
 
-func (p *salvagePass) discardHeldInserts(ctx context.Context, isSelected map[string]bool) error {
+func (p *salvagePass) discardHeldInserts(ctx context.Context, isSelected map[string]bool, marker uint64) error {
 	held, err := p.openHeldFiles(ctx)
 	if err != nil {
 		return err
@@ -222,6 +224,9 @@ func (p *salvagePass) discardHeldInserts(ctx context.Context, isSelected map[str
 		}); err != nil {
 			return err
 		}
+	}
+	if marker != 0 {
+		keys = append(keys, marker)
 	}
 	err = p.addDiscardedKeys(keys)
 	for _, file := range slices.DeleteFunc(held.unusableFiles, func(file *replay.File) bool { return !isSelected[p.formatFileID(file)] }) {

@@ -75,6 +75,7 @@ type GroupStatus struct {
 	HasStreams       bool                `json:"has_streams,omitempty"`
 	StreamPause      manifest.PauseCause `json:"stream_pause,omitempty"`
 	MisplacedOffsets string              `json:"misplaced_offsets,omitempty"`
+	DoubledOffsets   string              `json:"doubled_offsets,omitempty"` // Some of stream.ListUnresolved.
 	// Queues and Rejected describe the insert queue, which the other counts omit.
 	Queues   []QueueStatus   `json:"queues,omitempty"`
 	Rejected manifest.Amount `json:"rejected,omitzero"`

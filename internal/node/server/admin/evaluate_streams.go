@@ -21,6 +21,14 @@ func (e *evaluator) evaluateStreams(table tableIdentity) {
 			description, action := stream.ExplainPause(replica.StreamPause, table.name)
 			e.addProblem(Problem{Health: Critical, Table: table.name, Shards: []int{replica.Group.Shard}, Description: description, Action: action})
 		}
+		if replica.DoubledOffsets != "" {
+			e.addProblem(Problem{
+				Health: Degraded, Table: table.name, Shards: []int{replica.Group.Shard},
+				Description: "results are marked stale, because two shards have stored these offsets: " + replica.DoubledOffsets,
+				Action: fmt.Sprintf("Remove one copy of the rows of doubled_ranges in system.streams. Then run `ALTER TABLE %s SKIP STREAM 'name' TO OFFSET n` "+
+					"with the end of those ranges.", table.name),
+			})
+		}
 		if replica.MisplacedOffsets != "" {
 			e.addProblem(Problem{
 				Health: Critical, Table: table.name, Shards: []int{replica.Group.Shard},

@@ -145,6 +145,9 @@ func (h *Handler) runInGroups(ctx context.Context, command recovery.Command, gro
 	return results, wait.RunAll(salvageConcurrency, len(groups), func(index int) (err error) {
 		command := command
 		command.TableUUID = groups[index].table.UUID
+		command.RecordDiscard = func() (uint64, error) {
+			return h.config.Catalog.RecordDiscard(ctx, manifest.GroupID{Table: command.TableUUID, Shard: groups[index].shard})
+		}
 		for _, node := range h.config.Topology.GetReplicas(groups[index].shard) {
 			command.NodeNames = append(command.NodeNames, node.Name)
 		}

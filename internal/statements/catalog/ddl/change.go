@@ -43,9 +43,10 @@ type Change struct {
 	Streams       *StreamChange                            `json:"streams,omitempty"`
 	Archive       *ArchiveStep                             `json:"archive,omitempty"`
 	// Nodes is appended to State.Nodes.
-	Nodes  []membership.Record `json:"nodes,omitempty"`
-	Delete *DeleteChange       `json:"delete,omitempty"`
-	Loss   *RecordLoss         `json:"loss,omitempty"`
+	Nodes   []membership.Record `json:"nodes,omitempty"`
+	Delete  *DeleteChange       `json:"delete,omitempty"`
+	Loss    *RecordLoss         `json:"loss,omitempty"`
+	Discard *GroupDiscard       `json:"discard,omitempty"`
 	// ExpiredRows and ReloadedRows have no effect. Only release 76083bc writes them.
 	ExpiredRows  json.RawMessage `json:"expired_rows,omitempty"`
 	ReloadedRows json.RawMessage `json:"reloaded_rows,omitempty"`
@@ -157,7 +158,7 @@ func (s *State) applyChange(change *Change) {
 			updated.DetachedRows, updated.Definition.Streams = previous.DetachedRows, previous.Definition.Streams
 			updated.Definition.SkippedColumnIDs = previous.Definition.SkippedColumnIDs // The entries of format 2 lack them.
 			updated.ForeignVersions, updated.TTLReplacedAt = previous.ForeignVersions, previous.TTLReplacedAt
-			updated.LossPositions = previous.LossPositions
+			updated.LossPositions, updated.Discards = previous.LossPositions, previous.Discards
 			updated.CanceledCopies = slices.Concat(previous.CanceledCopies, previous.listDetachedCopies(updated.Definition, change.Operations[table.Definition.UUID]))
 			updated.Deletes, updated.Definition.DetachVersions = previous.Deletes, previous.Definition.DetachVersions
 			if before, after := previous.Definition, updated.Definition; before.TTL != "" && (before.TTL != after.TTL || before.TTLFunctionVersion != after.TTLFunctionVersion) {
@@ -204,6 +205,9 @@ func (s *State) applyChange(change *Change) {
 	}
 	if change.Delete != nil {
 		s.updateTable(change.Delete.TableUUID, func(table *Table) { table.applyDeleteChange(change.Delete) })
+	}
+	if record := change.Discard; record != nil {
+		s.updateTable(record.TableUUID, func(table *Table) { table.applyDiscard(record) })
 	}
 	if record := change.Loss; record != nil {
 		s.updateTable(record.TableUUID, func(table *Table) { table.applyLoss(record) })

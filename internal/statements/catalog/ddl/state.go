@@ -61,6 +61,8 @@ type Table struct {
 	DetachedRows map[int]*manifest.DetachedRows `json:"-"`
 	// LossPositions holds each manifest.Table.LossPosition, by shard. A Change adds them separately.
 	LossPositions map[int]manifest.Position `json:"-"`
+	// Discards holds each manifest.Table.Discards, by shard. A Change adds them separately.
+	Discards map[int][]manifest.Discard `json:"-"`
 	// PassedFenceVersion is a version whose fence all shards have passed, or 0. See window.IsFenceInWindow.
 	PassedFenceVersion uint64 `json:"passed_fence_version,omitempty"`
 	// KafkaPassword and IsStopped belong to a Kafka table, and KafkaTopics, by MakeKafkaTopicKey, to the target of its view.
@@ -98,7 +100,7 @@ func (t *Table) BuildGroupTable(shard int) *manifest.Table {
 		ForeignVersions: t.ForeignVersions, TTLReplacedAt: t.TTLReplacedAt,
 		DetachedRows: t.DetachedRows[shard], Shard: shard, Streams: t.Definition.GetStreamCatalog(), Views: describeViews(t.Definition),
 		HasGrown: t.Definition.Growths != nil, StartVersion: growth.GetStartVersion(t.Definition, shard), LossPosition: t.LossPositions[shard],
-		RestoredLoss: t.Definition.FindRestoredLoss(shard),
+		RestoredLoss: t.Definition.FindRestoredLoss(shard), Discards: t.Discards[shard],
 	}
 }
 

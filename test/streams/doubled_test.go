@@ -1,0 +1,87 @@
+package streams
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+// The first forced restore gives up a batch, which the producer sends to another shard. The second adopts the disk that has it.
+func TestDoubledOffsetsMarkResultsUntilSkip(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 2)
+	f.query("ALTER TABLE events MOVE STREAM 's' TO SHARD 1")
+	f.save("s", 0, 10)
+	holder, oldDirectory := f.forkWithout(func() { f.save("s", 10, 20) }, ""), t.TempDir()
+	require.NoError(t, errors.Join(os.CopyFS(oldDirectory, os.DirFS(holder.DataDirectory)), holder.Erase()))
+	f.startNodes(holder)
+	f.waitUntilHealthy()
+	f.query("ALTER TABLE events MOVE STREAM 's' TO SHARD 2")
+	f.save("s", 10, 20)
+
+	replicas := f.listReplicas(1)
+	killNodes(replicas...)
+	require.NoError(t, errors.Join(holder.Erase(), os.CopyFS(holder.DataDirectory, os.DirFS(oldDirectory)), replicas[1].Erase(), replicas[2].Erase()))
+	f.wipeRegistry()
+	f.startNodes(replicas...)
+	f.waitForCommand("restore --assume-lost s1r2 --assume-lost s1r3", 0, "")
+	f.waitForCommand("status", 3, "RESUME STREAMS")
+	requireMark := func() {
+		t.Helper()
+		for _, node := range replicas {
+			node.MustExecuteWithRetries(t, client.Request{Query: "SYSTEM SYNC REPLICA events"})
+		}
+		if result := f.node.MustExecuteWithRetries(t, client.Request{Query: "SELECT count() FROM events"}); !result.Stale {
+			t.Fatal("the result is not marked, although two shards have the offsets [10, 20)")
+		}
+	}
+	requireMark()
+	f.query("ALTER TABLE events SKIP STREAM 's' TO OFFSET 20") // It precedes the record of the doubled offsets, and resolves none.
+	f.query("ALTER TABLE events RESUME STREAMS")
+	f.requireResult(selectStream("doubled_ranges", "s"), "['[10, 20)']")
+	f.waitForCommand("status", 2, "two shards have stored these offsets")
+	requireMark()
+	f.requireResult("SELECT count() FROM events SETTINGS select_sequential_consistency = 1", "30") // The known issue WRONG-211.
+
+	f.query("ALTER TABLE events SKIP STREAM 's' TO OFFSET 20")
+	f.waitUntilHealthy()
+	clustertest.WaitUntil(t, "the mark ends", func() error {
+		if result, err := f.node.Execute(t, client.Request{Query: "SELECT count() FROM events"}); err != nil || result.Stale {
+			return fmt.Errorf("error %w, or a marked result", err)
+		}
+		return nil
+	})
+}
+
+// It is correct that the second batch is told of the lost rows too. See journal/bugs/LOSS-208.md.
+func TestExpectedFailureOverlapHidesVoidedRows(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	f.query("SYSTEM STOP MERGES events")
+	f.save("s", 0, 10)
+	f.waitUntilHealthy()
+	for _, node := range f.Nodes {
+		node.MustExecuteWithRetries(t, client.Request{Query: "SYSTEM SYNC REPLICA events"})
+	}
+	killNodes(f.Nodes...)
+	for _, node := range f.Nodes {
+		for _, pattern := range []string{"parts", "staged", "packs"} {
+			paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "tables", "*", pattern, "*"))
+			require.NoError(t, err)
+			for _, path := range paths {
+				require.NoError(t, os.Remove(path))
+			}
+		}
+	}
+	f.startNodes(f.Nodes...)
+	f.waitForCommand("restore --void-missing --keep-unproven", 0, "")
+	f.requireError(buildBatch("s", 0, 10), errcode.BadArguments, "has given up rows of this batch")
+	f.requireError(buildBatch("s", 0, 5), errcode.DuplicateDataPart, "next_offset=10")
+}
