@@ -14,15 +14,16 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/diskbudget"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/statements/catalog"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 // getMinimumFreeBytes returns the free space below which a disk is nearly full. That is a tenth of it, and more of a
-// small disk, so that the warning comes before a node refuses inserts at a fifth or 512 MiB.
+// small disk, so that the warning comes before a node refuses inserts.
 func getMinimumFreeBytes(totalBytes uint64) uint64 {
-	return min(10<<30, max(totalBytes/10, min(totalBytes/3, 1<<30)))
+	return min(10<<30, max(totalBytes/10, min(totalBytes/3, 1<<30), diskbudget.GetReservedBytes(totalBytes)/4*5))
 }
 
 var stateOrder = []string{StateInSync, StateIncomplete, StateCatchingUp, StateDraining, StateRecovering, StateReadOnly, StateUnreachable}
