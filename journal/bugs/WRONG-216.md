@@ -11,6 +11,10 @@ the change. `SELECT * FROM t LIMIT 0` returned the earlier header in 3 of 3 runs
 
 **Cost.** Those statements make one more call for each table, and fail with a retryable error while that shard cannot be read. Not timed.
 
-**Not fixed.** A `Null` table has no shard, so the header of its empty result is the node's own. `DESCRIBE` of such a table confirms the catalog. A result that is marked stale can lack the column, and so can `EXPLAIN`.
+**The remainder.** That fix left `EXPLAIN`, which lacked the column in 3 of 3 runs, and `Null` tables, which no shard knows: 11 of 12 runs of four statements lacked it.
+`EXPLAIN` now shares the check of `DESCRIBE`. A statement that has planned a `Null` table confirms the catalog, and is planned again if the table has changed. That also fixes [WRONG-895](WRONG-895.md).
 
-**Test.** `TestAsteriskOnLaggingNodeHasAddedColumn`.
+**Its cost.** Such a statement makes one round of calls to the voters of the catalog; not timed. Without their quorum it waits 3 s. A `SELECT` is then marked stale, unless its settings forbid that.
+`EXPLAIN` and `DESCRIBE` have no such mark, so they get code 242, and so does `EXPLAIN` of a view or a dictionary. Inserts are unchanged. A result that is marked stale can lack the column.
+
+**Tests.** `TestAsteriskOnLaggingNodeHasAddedColumn`, `TestLaggingNodePlansWithCurrentColumns` and `TestUnconfirmedNullTableIsMarkedStale`.

@@ -10,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/settings"
+	"lodestone.example/lodestone.git/internal/statements/query"
 )
 
 // versionReadTimeout is how long resolveCurrentTable waits for one shard before it asks the catalog.
@@ -38,15 +39,17 @@ func (x *execution) resolveCurrentTable(ctx context.Context, name sql.TableName)
 	return x.resolve(ctx, name)
 }
 
-// describeCurrentQuery returns the result columns of statement, under definitions as recent as those of resolveCurrentColumns.
-func (x *execution) describeCurrentQuery(ctx context.Context, statement *sql.Select) (fields []column.Field, err error) {
-	request, earlier := x.newRequest(statement), x.config.Catalog.GetState()
+// planWithCurrentColumns returns the result of planQuery, which does not run request, under definitions as recent as those of resolveCurrentColumns.
+func planWithCurrentColumns[T any](ctx context.Context, x *execution, request query.Request,
+	planQuery func(context.Context, query.Request) ([]T, error),
+) (result []T, err error) {
+	earlier := x.config.Catalog.GetState()
 	request.Progress = &x.progress
-	describe := func() (isRepeatable bool, err error) {
-		fields, err = x.executor.Describe(ctx, request)
+	attempt := func() (isRepeatable bool, err error) {
+		result, err = planQuery(ctx, request)
 		return true, err
 	}
-	if err := x.retryWithNewerCatalog(ctx, describe); err != nil {
+	if err := x.retryWithNewerCatalog(ctx, attempt); err != nil {
 		return nil, err
 	}
 	for _, name := range x.progress.GetStatistics().TableNames {
@@ -55,9 +58,9 @@ func (x *execution) describeCurrentQuery(ctx context.Context, statement *sql.Sel
 		}
 	}
 	if x.config.Catalog.GetState() != earlier {
-		err = x.retryWithNewerCatalog(ctx, describe)
+		err = x.retryWithNewerCatalog(ctx, attempt)
 	}
-	return fields, err
+	return result, err
 }
 
 // checkTableIsReadable returns an error unless some shard accepts a query under this node's definition of the table, and none has a newer one.

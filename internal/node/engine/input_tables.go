@@ -51,5 +51,15 @@ func (e *Engine) findNullTable(name sql.TableName) *query.VirtualTable {
 	return &query.VirtualTable{
 		Fields: ddl.ListFields(table.Definition),
 		Read:   func(context.Context, query.VirtualRead, func(*column.Block) error) error { return nil },
+		ConfirmFields: func(ctx context.Context) error {
+			state, err := e.config.Catalog.ConfirmAfterError(ctx, errcode.New(errcode.MetadataMismatch, "it has the columns of table %s", name))
+			if err != nil {
+				return err
+			}
+			if current := state.FindInputTable(name); current == nil || current.Definition.UUID != table.Definition.UUID || current.Definition.Version != table.Definition.Version {
+				return errcode.New(errcode.MetadataMismatch, "table %s has changed since version %d; retry the query", name, table.Definition.Version)
+			}
+			return nil
+		},
 	}
 }

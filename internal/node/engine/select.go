@@ -50,11 +50,7 @@ func (x *execution) runQuery(ctx context.Context, statement *sql.Select, output 
 }
 
 func (x *execution) explainQuery(ctx context.Context, statement *sql.Select) error {
-	var lines []string
-	err := x.retryWithNewerCatalog(ctx, func() (canRetry bool, err error) {
-		lines, err = x.executor.Explain(ctx, x.newUserRequest(statement))
-		return true, err
-	})
+	lines, err := planWithCurrentColumns(ctx, x, x.newUserRequest(statement), x.executor.Explain)
 	if err != nil {
 		return err
 	}

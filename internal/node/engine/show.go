@@ -121,7 +121,7 @@ func (x *execution) listDescribedColumns(ctx context.Context, source *sql.TableS
 		}
 		return ddl.ListDeclaredColumns(table), nil
 	}
-	fields, err := x.describeCurrentQuery(ctx, &sql.Select{Columns: []sql.Expression{&sql.Asterisk{}}, From: source})
+	fields, err := planWithCurrentColumns(ctx, x, x.newRequest(&sql.Select{Columns: []sql.Expression{&sql.Asterisk{}}, From: source}), x.executor.Describe)
 	columns := make([]schema.Column, len(fields))
 	for index, field := range fields {
 		columns[index] = schema.Column{Name: field.Name, Type: field.Type}

@@ -78,6 +78,7 @@ type execution struct {
 	readsByUUID         map[string]*tableReads
 	isPlanned           bool // The reference counts in readsByUUID are final.
 	tablesByName        map[sql.TableName]*schema.Table
+	unconfirmedTables   map[sql.TableName]*VirtualTable // The first planned definition of each table that has ConfirmFields.
 }
 
 // maximumSharedTextBytes is how much of the text of a statement the other nodes get, for system.processes.
@@ -183,10 +184,19 @@ func (x *execution) beginOutput() (isStale bool) {
 
 // FindVirtualFields implements plan.Host.
 func (x *execution) FindVirtualFields(name sql.TableName) []column.Field {
-	if table := x.findVirtualTable(name); table != nil {
-		return table.Fields
+	table := x.findVirtualTable(name)
+	if table == nil {
+		return nil
 	}
-	return nil
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if table.ConfirmFields != nil && x.unconfirmedTables[name] == nil {
+		if x.unconfirmedTables == nil {
+			x.unconfirmedTables = map[sql.TableName]*VirtualTable{}
+		}
+		x.unconfirmedTables[name] = table
+	}
+	return table.Fields
 }
 
 // ResolveTable implements plan.Host. All references to a table get one definition, also during concurrent DDL.

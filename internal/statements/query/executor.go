@@ -100,6 +100,8 @@ type Request struct {
 	IsForWrite bool
 
 	needsOnlyTypes bool // See plan.Options.
+	// reportsStaleness says that the caller receives Statistics.Stale.
+	reportsStaleness bool
 }
 
 // Statistics describes a finished query.
@@ -177,6 +179,7 @@ func New(config Config) *Executor {
 // Run executes request and streams the result to output. It delays WriteHeader until the result is complete,
 // large or slow, so most errors precede any output.
 func (e *Executor) Run(ctx context.Context, request Request, output column.BlockWriter) (Statistics, error) {
+	request.reportsStaleness = true
 	return e.execute(ctx, request, func(ctx context.Context, x *execution, statement *plan.Statement) error {
 		stream, err := x.buildPipeline(ctx, statement.Pipeline)
 		if x.planner.Release(); err != nil {
@@ -236,6 +239,9 @@ func (e *Executor) executeWithAnalysis(ctx context.Context, request Request, ana
 		statement, err := analyze(ctx, x, options)
 		if err == nil {
 			err = x.checkNamedQueries(ctx)
+		}
+		if err == nil {
+			err = x.confirmVirtualTables(ctx, request.reportsStaleness && request.Settings.GetStaleReads() != settings.StaleReadsNever)
 		}
 		if err != nil {
 			return err

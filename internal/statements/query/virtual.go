@@ -86,6 +86,9 @@ type VirtualTable struct {
 	// Read passes the rows to emit in any number of blocks, each with one vector for each of Fields.
 	// emit does not retain a block. Read returns the first error of emit.
 	Read func(ctx context.Context, request VirtualRead, emit func(*column.Block) error) error
+	// ConfirmFields is nil unless DDL can change Fields. It fails with errcode.MetadataMismatch if they are outdated,
+	// and with errcode.TableIsReadOnly if this node cannot tell.
+	ConfirmFields func(ctx context.Context) error
 }
 
 // VirtualRead tells a virtual table what a query needs. The table can ignore all of it.
