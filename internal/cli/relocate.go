@@ -2,10 +2,13 @@ package cli
 
 import (
 	"fmt"
+	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"lodestone.example/lodestone.git/internal/config"
+	"lodestone.example/lodestone.git/internal/node"
 	"lodestone.example/lodestone.git/internal/replica"
 )
 
@@ -30,13 +33,30 @@ func newRelocateCommand() *cobra.Command {
 			if err := replica.Relocate(replica.Config{Topology: nodes, NodeName: flags.name, DataDirectory: flags.dataDirectory, FS: vfs.Default}, isClone); err != nil {
 				return err
 			}
-			node, _ := nodes.FindNode(flags.name)
-			fmt.Fprintf(command.OutOrStdout(), "%s now belongs to %s of cluster %s, at %s.\n", flags.dataDirectory, node.Name, nodes.GetRegistryName(), node.PeerAddress)
-			return nil
+			relocated, _ := nodes.FindNode(flags.name)
+			fmt.Fprintf(command.OutOrStdout(), "%s now belongs to %s of cluster %s, at %s.\n", flags.dataDirectory, relocated.Name, nodes.GetRegistryName(), relocated.PeerAddress)
+			return reportRetiredAddress(command.OutOrStdout(), cluster, flags.name, flags.dataDirectory)
 		},
 	}
 	flags.registerFlags(command)
 	command.Flags().BoolVar(&isMove, "move", false, "the node stays in its cluster, and replaces the one at the former address")
 	command.Flags().BoolVar(&isClone, "clone", false, "the node joins a separate cluster, which the clone_id of the cluster file names")
 	return command
+}
+
+// reportRetiredAddress names the command that completes a move to an address which the catalog in dataDirectory has retired.
+// No cluster file can admit that address, because an outdated one would then admit the replaced node.
+func reportRetiredAddress(output io.Writer, cluster *config.Config, nodeName, dataDirectory string) error {
+	nodes := cluster.BuildTopology()
+	moved, _ := nodes.FindNode(nodeName)
+	if admittedAddress, err := node.ReadAdmittedAddress(nodes, nodeName, dataDirectory); err != nil || admittedAddress == moved.PeerAddress {
+		return err
+	}
+	listed, err := cluster.FindNode(nodeName)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "replace-node has retired %s, so the other nodes refuse it. Before you start %s, which keeps this directory, run as an admin:\n"+
+		"  lodestone replace-node --name %[2]s --host %s --base-port %d\n", moved.PeerAddress, nodeName, listed.Host, listed.HTTPPort)
+	return nil
 }

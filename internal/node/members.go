@@ -7,10 +7,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/membership"
 	"lodestone.example/lodestone.git/internal/replica"
+	"lodestone.example/lodestone.git/internal/statements/catalog"
 )
 
 const successorSearchInterval = 2 * time.Second
@@ -20,6 +23,14 @@ type memberSources struct {
 	mutex   sync.Mutex
 	listed  *topology.Topology // The cluster file of the start, with the addresses of the last reload.
 	records []membership.Record
+}
+
+// ReadAdmittedAddress returns the peer address that follows for the stopped node nodeName from listed and from the catalog in dataDirectory.
+// It differs from the one in listed if that catalog has retired it.
+func ReadAdmittedAddress(listed *topology.Topology, nodeName, dataDirectory string) (string, error) {
+	records, err := catalog.ReadNodeRecords(vfs.Default, dataDirectory)
+	admitted, _ := membership.Resolve(listed, records).FindNode(nodeName)
+	return admitted.PeerAddress, err
 }
 
 // reloadAddresses takes the addresses of the known nodes from a cluster file.

@@ -3,10 +3,14 @@ package shards
 import (
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/config"
@@ -77,6 +81,91 @@ func TestReplacedNodeCannotReturn(t *testing.T) {
 	f.repeatAndExtend(60)
 	f.query("ALTER TABLE events ADD COLUMN added UInt8")
 	f.requireInserts("events", 60)
+}
+
+// OTHER-304. The successor of s1r3 moves to the address of the node that it has replaced, with its disk.
+func TestNodeMovesToRetiredAddress(t *testing.T) {
+	t.Parallel()
+	for _, startsEarly := range []bool{false, true} {
+		t.Run(fmt.Sprint("startsEarly=", startsEarly), func(t *testing.T) {
+			exitCodes := make(chan int, 8)
+			f := startFixture(t, localcluster.Options{OnExit: func(_ *localcluster.Process, err error) {
+				exit, _ := errors.AsType[*exec.ExitError](err)
+				if exit == nil {
+					t.Errorf("a process has ended with %v, expected an exit code", err)
+					return
+				}
+				exitCodes <- exit.ExitCode()
+			}})
+			f.repeatAndExtend(10)
+			directory := t.TempDir()
+			createProcess := func(port int) *localcluster.Process {
+				process := f.NewServerProcess(fmt.Sprint("s1r3-", port), config.JoinAddress(config.LoopbackHost, port),
+					"server", "--config", f.ConfigPath, "--name", "s1r3", "--data-dir", directory)
+				t.Cleanup(process.Kill)
+				return process
+			}
+			// The first successor gives the retired address three consecutive ports, as replace-node assigns them.
+			retiredPort, port := f.reservePorts(3), f.reservePorts(3)
+			replaceCommand := fmt.Sprint("replace-node --name s1r3 --host 127.0.0.1 --base-port ", retiredPort)
+			clustertest.KillNodes(f.Nodes[2])
+			f.waitForCommand(replaceCommand, 0, "now expects s1r3")
+			retiredFile, err := os.ReadFile(f.ConfigPath)
+			require.NoError(t, err)
+			f.waitForCommand(fmt.Sprint("replace-node --name s1r3 --host 127.0.0.1 --base-port ", port), 0, "now expects s1r3")
+			successor := createProcess(port)
+			require.NoError(t, successor.Start(t.Context()))
+			f.waitUntilHealthy()
+			f.repeatAndExtend(20)
+			f.waitUntilHealthy()
+			require.NoError(t, successor.Terminate())
+			relocateCommand := "relocate --move --name s1r3 --data-dir " + directory
+			if exitCode, output := f.runCommand(relocateCommand); exitCode != 0 || strings.Contains(output, "replace-node") {
+				t.Fatalf("relocate to the admitted address: exit code %d and %q, expected 0 and no replace-node", exitCode, output)
+			}
+
+			require.NoError(t, os.WriteFile(f.ConfigPath, retiredFile, 0o600))
+			for _, node := range f.Nodes[:2] {
+				require.NoError(t, node.SendSignal(syscall.SIGHUP))
+			}
+			f.waitForCommand(relocateCommand, 0, "lodestone "+replaceCommand)
+			moved := createProcess(retiredPort)
+			if startsEarly {
+				require.NoError(t, moved.Launch())
+				clustertest.WaitUntil(t, "the moved node exits", func() error {
+					if len(exitCodes) == 0 {
+						return errors.New("it runs")
+					}
+					return nil
+				})
+				if exitCode := <-exitCodes; exitCode != supersededExitCode {
+					t.Fatalf("exit code %d, expected %d", exitCode, supersededExitCode)
+				}
+			}
+			f.waitForCommand(replaceCommand, 0, "now expects s1r3")
+
+			// No peer can send it rows, so those that it returns are from its own disk.
+			clustertest.KillNodes(f.Nodes[:2]...)
+			require.NoError(t, moved.Start(t.Context()))
+			movedClient := client.New(client.Options{Address: config.JoinAddress(config.LoopbackHost, retiredPort)})
+			clustertest.WaitUntil(t, "the moved node has the rows of its disk", func() error {
+				response, err := movedClient.Execute(t.Context(), client.Request{
+					Query: "SELECT count(), uniqExact(id, half) FROM events", Settings: map[string]string{"fallback_to_stale_replicas_for_distributed_queries": "1"},
+				})
+				if err == nil && response.Text() != "40\t40" {
+					return fmt.Errorf("result %q, expected 40 distinct rows", response.Text())
+				}
+				return err
+			})
+			clustertest.StartNodes(t, f.Nodes[:2]...)
+			f.waitUntilHealthy()
+			clustertest.KillNodes(f.Nodes[1]) // The moved node is now part of every quorum.
+			f.repeatAndExtend(30)
+			if len(exitCodes) > 0 {
+				t.Fatalf("a process has exited with code %d", <-exitCodes)
+			}
+		})
+	}
 }
 
 func TestNodeIsNotReplacedWhileItsDiskCanBeNeeded(t *testing.T) {

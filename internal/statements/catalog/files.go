@@ -12,6 +12,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/membership"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 	"lodestone.example/lodestone.git/internal/statements/catalog/migration"
 )
@@ -92,6 +93,15 @@ func (f *files) readLog() (*localCopy, error) {
 		return local, fmt.Errorf("read entry %d of %s: %w", f.entryCount+1, f.getPath(logFile), err)
 	}
 	return local, nil
+}
+
+// ReadNodeRecords returns the added and replaced nodes in the catalog of a stopped node, as far as its log is readable. It changes no file.
+func ReadNodeRecords(filesystem vfs.FS, directory string) ([]membership.Record, error) {
+	local, err := (&files{fs: filesystem, directory: directory}).readLog()
+	if err != nil && !errors.Is(err, manifest.ErrCorrupt) {
+		return nil, err
+	}
+	return local.state.Nodes, nil
 }
 
 // readLogRecords returns the successors of parent from offset on, until endOffset, an error, or a total size of at least limitBytes.
