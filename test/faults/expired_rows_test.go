@@ -130,8 +130,11 @@ func TestRestoreFromPartsKeepsExpiredRowsDropped(t *testing.T) {
 	f.expireWithoutReplica(f.Nodes[0], f.Nodes[2])
 	killNodes(f.Nodes...)
 	f.startWithoutJournals()
+	// OTHER-203. The mistyped ID would publish the expired rows of partition 1.
+	f.requireCommand("restore --from-parts --table expiring --omit-unproven 01 --keep-unproven", 1, `partition ID "01"`, "before --from-parts has read the files")
 	f.requireUnproven(f.Nodes[0], "restore --from-parts", "1", "2")
-	f.requireCommand("restore --table expiring --omit-unproven 1 --keep-unproven", 0)
+	f.requireCommand("restore --from-parts --table expiring --omit-unproven 01 --keep-unproven", 1, `partition ID "01"`, "expected one of 1, 2")
+	f.requireCommand("restore --from-parts --table expiring --omit-unproven 1 --keep-unproven", 0)
 	for _, node := range f.Nodes {
 		f.checkExpiringIDs(node, "2")
 	}
