@@ -79,6 +79,18 @@ func requireBarrier(t *testing.T, node *clustertest.Node, request client.Request
 	})
 }
 
+// waitForBarrierNotice waits until `lodestone status` names the barrier, or has stopped naming it (OTHER-204).
+func waitForBarrierNotice(t *testing.T, cluster *clustertest.Cluster, isExpected bool) {
+	t.Helper()
+	clustertest.WaitUntil(t, fmt.Sprint("the presence of the barrier in the status is ", isExpected), func() error {
+		output := strings.Join(strings.Fields(clustertest.RunCommand(t, "status", "--config", cluster.ConfigPath).Stdout), " ")
+		if output == "" || strings.Contains(output, "refuse inserts without a token") != isExpected {
+			return fmt.Errorf("status: %s", output)
+		}
+		return nil
+	})
+}
+
 func TestBarrierRefusesInsertsWithoutTokenUntilFinalization(t *testing.T) {
 	for _, name := range []string{"version1.zip", "version2.zip"} {
 		t.Run(name, func(t *testing.T) {
@@ -98,8 +110,10 @@ func TestBarrierRefusesInsertsWithoutTokenUntilFinalization(t *testing.T) {
 				}
 			}
 			requireRows(t, cluster, listExpectedRows(batchCount, 0))
+			waitForBarrierNotice(t, cluster, true)
 
 			cluster.FinalizeUpgrade(t)
+			waitForBarrierNotice(t, cluster, false)
 			requireDuplicates(t, cluster, batchCount, batchCount+1, false)
 			requireDuplicates(t, cluster, batchCount-1, batchCount+1, true)
 			requireRows(t, cluster, listExpectedRows(batchCount+1, 0))

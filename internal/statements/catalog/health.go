@@ -37,6 +37,8 @@ type Health struct {
 	RestoredTables []*schema.Table
 	// RecordsFunctionVersions is false until the upgrade is finalized. MODIFY TTL then does not end the suspension of LegacyTTLTables.
 	RecordsFunctionVersions bool
+	// HasUnfencedTable says that the upgrade to cluster format version 4 is not finalized, and that a stored table has passed no fence.
+	HasUnfencedTable bool
 }
 
 // OutdatedTable has the result of layout.Layout.ListOutdatedClauses.
@@ -89,6 +91,7 @@ func (c *Catalog) CheckHealth(ctx context.Context) Health {
 		}
 		if table.IsStored() {
 			health.addStoredExpressions(table.Definition)
+			health.HasUnfencedTable = health.HasUnfencedTable || !health.RecordsFunctionVersions && table.PassedFenceVersion == 0
 		}
 	}
 	return health

@@ -187,7 +187,7 @@ func (h *Handler) collectStatus(ctx context.Context) *ClusterStatus {
 }
 
 func (h *Handler) observeCluster(ctx context.Context) observation {
-	observed := observation{topology: h.config.Topology.Clone(), restoreMode: h.config.RestoreMode}
+	observed := observation{topology: h.config.Topology.Clone(), restoreMode: h.config.RestoreMode, mayHaveOlderInserts: h.config.Host.MayHaveOlderInserts()}
 	var group errgroup.Group
 	group.Go(func() error {
 		observed.coordinators = h.config.CheckCoordinators(ctx, coordinator.CommandHashes)

@@ -38,6 +38,7 @@ type observation struct {
 	catalog      catalog.Health
 	// relayedCatalogProblems is the result of fetchCatalogProblems.
 	relayedCatalogProblems []Problem
+	mayHaveOlderInserts    bool // See replica.Host.MayHaveOlderInserts.
 }
 
 // evaluator derives a ClusterStatus. It performs no I/O.

@@ -63,6 +63,12 @@ func (e *evaluator) evaluateCatalog() {
 		e.addProblem(Problem{Health: Degraded, Table: name, Description: "TTL is suspended, because DDL that changed it can have been given up",
 			Action: "Check the TTL in SHOW CREATE TABLE. Then run ALTER TABLE with REMOVE TTL, or with MODIFY TTL, which deletes the expired rows."})
 	}
+	if e.mayHaveOlderInserts && health.HasUnfencedTable { // It is no problem, because the upgrade waits for HEALTHY.
+		e.status.Notices = append(e.status.Notices, Notice{
+			Description: "tables of v0.2 or earlier refuse inserts without a token, until their deduplication window has passed or the upgrade is finalized",
+			Action:      "Once no client retries an insert from before the upgrade, run `lodestone upgrade finalize`.",
+		})
+	}
 	e.evaluateStoredExpressions()
 	e.evaluateRestoredDeletes()
 	for _, shardStatus := range e.status.Shards {
