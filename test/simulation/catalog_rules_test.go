@@ -103,8 +103,14 @@ var catalogMutations = []mutation{
 		catalogDirectory + "restore.go", "p.requestSweep()", "",
 	}}},
 	{"voters-record-started-groups", "creator-dies", "is not recorded", []edit{{catalogDirectory + "catalog.go", "c.recordAbandonedStarts, ", ""}}},
+	{"sweep-needs-confirmed-drop", "holder-of-drop-returns", "an abandoned drop has removed", []edit{{
+		catalogDirectory + "maintain.go", "slices.ContainsFunc(uuids, local.state.IsDropped)", "false && slices.ContainsFunc(uuids, local.state.IsDropped)",
+	}}},
 
 	// Migration.
+	{"migration-waits-for-absent-nodes", "migration-without-newest-copy", "before migrationTimeout", []edit{{
+		catalogDirectory + "migration.go", "< migrationTimeout", "< migrationTimeout/2",
+	}}},
 	{"migration-takes-newest-copy", "migration", "has not migrated", []edit{{
 		catalogDirectory + "consensus/migration.go", "report.Position.LegacyVersion > newest.Position.LegacyVersion",
 		`(newest.Node == "" || report.Position.LegacyVersion < newest.Position.LegacyVersion)`,

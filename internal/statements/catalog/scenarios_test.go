@@ -74,6 +74,7 @@ var scenarios = []struct {
 	{"empty-directories", clusterSize{1, 1}, false, runEmptyDirectories},
 	{"catalog-files-lost", clusterSize{1, 1}, true, runCatalogFilesLost},
 	{"holder-returns", clusterSize{1, 1}, false, runHolderReturns},
+	{"holder-of-drop-returns", clusterSize{1, 1}, false, runHolderOfDropReturns},
 	{"statement-is-abandoned", clusterSize{3, 3}, false, runStatementIsAbandoned},
 	{"new-voters", clusterSize{1, 3}, false, runNewVoters},
 	{"drop-without-last-shard", clusterSize{3, 3}, false, runDropWithoutLastShard},
@@ -494,6 +495,25 @@ func runStatementIsAbandoned(s script) {
 	s.restore(author, shard.RestoreOptions{AbandonDDL: true})
 }
 
+// checkEndState accepts any removal of a table that an abandoned entry has dropped. The other nodes still use this one.
+func runHolderOfDropReturns(s script) {
+	holder, erased, lagging := s.missStatements(dropTableKind)
+	s.damageDisk(erased, emptyDisk, 0)
+	s.wipeRegistry()
+	s.restartNodes(erased, lagging)
+	s.restore(erased, shard.RestoreOptions{AbandonDDL: true})
+	s.mustExecute(lagging, addColumnKind)
+	clear(s.removedTables)
+	s.restartNodes(holder)
+	holder.process.catalog.requestSweep()
+	s.advanceClock(outageTime)
+	s.restore(holder, shard.RestoreOptions{AbandonDDL: true})
+	s.advanceClock(statementTime)
+	if len(s.removedTables) > 0 {
+		s.fail("an abandoned drop has removed the files or keys of %s after the forced generation", firstTable)
+	}
+}
+
 // Two shards force a generation each while they are apart. The operator keeps the one with the lower number.
 func runTwoForcedGenerations(s script) {
 	s.start()
@@ -612,7 +632,11 @@ func runMigration(s script) {
 func runMigrationWithoutNewestCopy(s script) {
 	s.writeLegacyCatalogs(6, 6, 7)
 	s.restartNodes(s.nodes[:2]...)
-	s.advanceClock(migrationTimeout)
+	s.advanceClock(migrationTimeout - time.Since(s.nodes[0].process.startTime) - time.Millisecond)
+	if len(s.nodes[0].process.catalog.current.Load().history) > 0 {
+		s.fail("the catalog was migrated without %s before migrationTimeout", s.nodes[2].Name)
+	}
+	s.advanceClock(statementTime)
 	s.mustExecute(s.nodes[0], createKind)
 	s.restartNodes(s.nodes[2])
 	s.requireRefusal(s.nodes[0], "another history is on s1r3")
