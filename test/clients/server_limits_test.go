@@ -119,6 +119,12 @@ func TestResponseBuffersAreLimited(t *testing.T) {
 	t.Parallel()
 	const query = "SELECT concat(repeat('x', 1000), toString(number)) FROM numbers(40000) SETTINGS max_threads = 1, max_block_size = 1000"
 	node := startSmallNode(t)
+	// The row fits the memory of queries, but not beside the row group that the writer makes of it.
+	const wideRowQuery = "SELECT arrayMap(x -> repeat('x', 999000), range(27 + number)) FROM numbers(1) FORMAT "
+	if _, err := node.Execute(t, client.Request{Query: wideRowQuery + "Parquet"}); !errcode.Is(err, errcode.MemoryLimitExceeded) {
+		t.Errorf("error %v, expected code 241 for the row group", err)
+	}
+	node.MustExecuteWithRetries(t, client.Request{Query: wideRowQuery + "Null"})
 	for index := range 6 { // No client reads its result.
 		response, err := node.Client.Send(t.Context(), http.MethodPost, "/?wait_end_of_query=1", nil, strings.NewReader(query))
 		if index > 0 && errcode.Is(err, errcode.MemoryLimitExceeded) {

@@ -302,8 +302,16 @@ func TestSyncOnClusterWaitsForPendingDrop(t *testing.T) {
 	require.Contains(t, fmt.Sprint(err), "do not reload the rows before SYSTEM SYNC REPLICA ON CLUSTER")
 	killNodes(informed...)
 	f.startNodes(uninformed...)
+	insertErrors := make(chan error, 1)
+	go func() { // It waits at the same time as the next statement.
+		_, err := uninformed[0].Execute(t, client.Request{Query: "INSERT INTO reloaded SETTINGS insert_shard_id = 3 VALUES (1)"})
+		insertErrors <- err
+	}()
 	sync := client.Request{Query: "SYSTEM SYNC REPLICA ON CLUSTER main reloaded"}
 	_, err = uninformed[0].Execute(t, sync)
+	if insertError := <-insertErrors; !client.IsRetryable(insertError) {
+		t.Errorf("an insert into the restarted shard that has missed the drop: error %v, expected a retryable one", insertError)
+	}
 	require.Contains(t, fmt.Sprint(err), "DDL can be pending")
 	f.startNodes(informed...)
 	f.query(informed[0], "CREATE TABLE reloaded"+oneColumn)

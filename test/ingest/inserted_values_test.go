@@ -22,6 +22,7 @@ func TestTypedValueIsStoredExactlyOrRefused(t *testing.T) {
 		{"Float64", "VALUES (9007199254740992 + 1)", refused},
 		{"DateTime64(3)", "VALUES (toFloat64(20240131))", refused},
 		{"Float32", typed + "Float64\n0.1", "0.1"},
+		{"DateTime64(3)", typed + "Int64\n20240131", refused},
 		{"DateTime64(3)", typed + "Float64\n20240131", refused},
 		{"DateTime64(3)", typed + "Float64\n157766400000", refused},
 		{"DateTime64(3)", typed + "Float64\nnan", refused},

@@ -88,6 +88,21 @@ func TestDescribeReadsNoRows(t *testing.T) {
 	}
 }
 
+// ClickHouse converts the left side of IN to the type of the subquery, and keeps the precision of a decimal that is multiplied by an integer.
+func TestListedDifferencesOfOperandTypes(t *testing.T) {
+	node := startCluster(t, 1).nodes["s1r1"]
+	const hours = " FROM (SELECT toDateTime('2026-03-01 00:00:00') + number * 3600 AS time FROM numbers(72))"
+	for text, expected := range map[string]string{
+		"SELECT countIf(time IN (SELECT toDate('2026-03-02'))), countIf(time = toDate('2026-03-02'))" + hours:   "1 1",
+		"SELECT countIf(toDate(time) IN (SELECT toDate('2026-03-02')))" + hours:                                 "24",
+		"SELECT CAST(1.5 AS Decimal(12, 2)) * toUInt32(number + 2) AS total, toTypeName(total) FROM numbers(1)": "3 Decimal(18, 2)",
+	} {
+		if actual, _, err := node.runFormatted(text, "TSV"); strings.Join(strings.Fields(actual), " ") != expected || err != nil {
+			t.Errorf("%s: result %q, error %v; expected %q", text, actual, err, expected)
+		}
+	}
+}
+
 // ClickHouse repeats or omits values around a NULL key, and refuses a fractional step of a Decimal.
 func TestFillBeyondClickHouse(t *testing.T) {
 	node := startCluster(t, 1).nodes["s1r1"]
