@@ -14,3 +14,6 @@ A query that then needed the whole memory left 39 MB of dictionaries before, and
 **What remains.** Statements that see different states of a source still load one each. Those of a dictionary that does not fit the cache now load it one after another.
 
 **Tests.** `TestUnusedDictionariesYieldMemoryToQueries` and `TestConcurrentStatementsShareLoadOfDictionary`.
+
+**A regression of that fix,** found by a tester on real processes: while a node fetched a dictionary from a coordinator that had frozen, its other queries with that dictionary waited for 30 s.
+Only the fragments of the same coordinator now wait for a fetch: `TestOnlyFragmentsOfOneHolderWaitForItsFetch`.

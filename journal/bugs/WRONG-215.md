@@ -38,4 +38,6 @@ A later branch of a streamed `UNION ALL` cannot start again, so it combines if t
 - Of 112 calls of 14 date functions at and beyond the ends of four types, 109 equal those of ClickHouse, which wraps too. In the other three the type cannot hold the result, and one system clamps where the other wraps:
   `toLastDayOfMonth` of 2149-06-06, and `toStartOfDay` of a `Date32` in 2250 and of a `DateTime64` in 1950. Stored keys depend on these functions, so a change would need a function version.
 
+**Left,** found by a tester: the filter follows the computed keys, so `intDiv(100, c)` fails for an omitted key. An earlier filter would also judge the rows that `WHERE` removes. `TestExpectedFailureOmittedKeyFailsExpression` shows it.
+
 **Test.** `TestZeroSumsDoNotDependOnPlan` compares six combinations of types, stored and as views, with the combined rows. It fails without the fix.

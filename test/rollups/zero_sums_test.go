@@ -55,3 +55,11 @@ func TestZeroSumsDoNotDependOnPlan(t *testing.T) {
 		t.Errorf("the union ends with %q, expected 3", actual[max(len(actual)-20, 0):])
 	}
 }
+
+// WRONG-215. It is correct that both queries return "50 7".
+func TestExpectedFailureOmittedKeyFailsExpression(t *testing.T) {
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	runAll(t, node, "CREATE TABLE s (c UInt64, x Int64) ENGINE = SummingMergeTree ORDER BY c", "SYSTEM STOP MERGES s", "INSERT INTO s VALUES (0, 5), (2, 7)", "INSERT INTO s VALUES (0, -5)")
+	expectResult(t, node, "SELECT intDiv(100, c) AS q, sum(x) FROM s FINAL GROUP BY q", "50 7")
+	expectErrors(t, node, map[string]string{"SELECT intDiv(100, c) AS q, sum(x) FROM s GROUP BY q": "ivision by zero"})
+}

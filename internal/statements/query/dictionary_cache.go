@@ -43,13 +43,14 @@ type dictionaryCache struct {
 // dictionaryLoad is a statement or a fragment that reads a dictionary, which others then take from the cache.
 type dictionaryLoad struct {
 	session *session
+	holder  string // The node from which it fetches, or empty if it reads the source.
 	ended   chan struct{}
 }
 
 // isAwaitedBy reports whether waiter may wait for the load. A statement that was restarted for memory waits for older ones,
-// which must not wait for it in turn. A write does not wait behind queries.
-func (l *dictionaryLoad) isAwaitedBy(waiter *session) bool {
-	return (l.session.MemoryRestartCount == 0 || l.session.Now.Before(waiter.Now)) && (l.session.IsForWrite || !waiter.IsForWrite)
+// which must not wait for it in turn. A write does not wait behind queries. Nothing waits for a holder that it does not need: that can be frozen.
+func (l *dictionaryLoad) isAwaitedBy(waiter *session, holder string) bool {
+	return (l.holder == "" || l.holder == holder) && (l.session.MemoryRestartCount == 0 || l.session.Now.Before(waiter.Now)) && (l.session.IsForWrite || !waiter.IsForWrite)
 }
 
 func newDictionaryCache(nodeMemory *operator.Memory) *dictionaryCache {
@@ -71,11 +72,11 @@ type cachedDictionary struct {
 }
 
 // acquireOrLoad returns the entry of key, which stays until ctx ends. If there is none, it waits for a concurrent load, through
-// runWait, or calls load and stores the result, provided that it fits.
-func (c *dictionaryCache) acquireOrLoad(ctx context.Context, key plan.DictionaryKey, s *session, runWait func(wait func() error) error,
+// runWait, or calls load and stores the result, provided that it fits. holder is that of dictionaryLoad.
+func (c *dictionaryCache) acquireOrLoad(ctx context.Context, key plan.DictionaryKey, s *session, holder string, runWait func(wait func() error) error,
 	load func() (plan.Data, error),
 ) (data plan.Data, isCached bool, err error) {
-	own := &dictionaryLoad{session: s, ended: make(chan struct{})}
+	own := &dictionaryLoad{session: s, holder: holder, ended: make(chan struct{})}
 	for {
 		data, isCached, running := c.acquireOrBeginLoad(ctx, key, own)
 		if isCached {
@@ -85,7 +86,7 @@ func (c *dictionaryCache) acquireOrLoad(ctx context.Context, key plan.Dictionary
 			defer c.endLoad(key, own)
 			break
 		}
-		if !running.isAwaitedBy(s) {
+		if !running.isAwaitedBy(s, holder) {
 			break
 		}
 		err := runWait(func() error {
@@ -213,7 +214,7 @@ func (x *execution) ReadTableState(ctx context.Context, probe *plan.Pipeline) (s
 // LoadDictionary implements plan.DictionaryCache.
 func (x *execution) LoadDictionary(key plan.DictionaryKey, load func() (plan.Data, error)) (plan.Data, error) {
 	runWait := func(wait func() error) error { return x.runWithoutSlot(x.leaseContext, wait) }
-	data, isCached, err := x.dictionaries.acquireOrLoad(x.leaseContext, key, &x.session, runWait, load)
+	data, isCached, err := x.dictionaries.acquireOrLoad(x.leaseContext, key, &x.session, "", runWait, load)
 	if isCached {
 		data = locateDictionary(data, key, x.node.Name)
 	}
@@ -247,7 +248,7 @@ func (r *fragmentRun) openDictionary(ctx context.Context, named *plan.Dictionary
 		defer r.counters.ComputingCount.Add(-1)
 		return wait()
 	}
-	data, _, err := r.executor.dictionaries.acquireOrLoad(ctx, named.Key, &r.fragment.Session, runWait, func() (plan.Data, error) {
+	data, _, err := r.executor.dictionaries.acquireOrLoad(ctx, named.Key, &r.fragment.Session, named.Holder, runWait, func() (plan.Data, error) {
 		return r.fetchDictionary(ctx, named)
 	})
 	if err != nil {

@@ -20,7 +20,7 @@ const testDictionaryBytes = 100
 
 // loadTestDictionary calls beforeLoad, which can be nil, if it reads the dictionary.
 func loadTestDictionary(ctx context.Context, c *dictionaryCache, uuid string, s *session, beforeLoad func() error) error {
-	_, _, err := c.acquireOrLoad(ctx, plan.DictionaryKey{UUID: uuid}, s, func(wait func() error) error { return wait() }, func() (data plan.Data, err error) {
+	_, _, err := c.acquireOrLoad(ctx, plan.DictionaryKey{UUID: uuid}, s, "", func(wait func() error) error { return wait() }, func() (data plan.Data, err error) {
 		if beforeLoad != nil {
 			err = beforeLoad()
 		}
@@ -93,4 +93,21 @@ func TestConcurrentStatementsShareLoadOfDictionary(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyFragmentsOfOneHolderWaitForItsFetch(t *testing.T) {
+	cache, key := newDictionaryCache(operator.NewMemory(nil, "the node", 1<<20)), plan.DictionaryKey{UUID: "rates"}
+	errWaits, errLoads := errors.New("it waits"), errors.New("it loads")
+	acquire := func(holder string, load func() (plan.Data, error)) error {
+		_, _, err := cache.acquireOrLoad(t.Context(), key, &session{}, holder, func(func() error) error { return errWaits }, load)
+		return err
+	}
+	_ = acquire("frozen", func() (plan.Data, error) {
+		for holder, expected := range map[string]error{"frozen": errWaits, "other": errLoads, "": errLoads} {
+			if err := acquire(holder, func() (plan.Data, error) { return plan.Data{}, errLoads }); !errors.Is(err, expected) {
+				t.Errorf("holder %q: %v, expected that %v", holder, err, expected)
+			}
+		}
+		return plan.Data{}, errLoads
+	})
 }
