@@ -2,11 +2,15 @@ package replica
 
 import (
 	"context"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
+
+// heldReviewTimeout is how long a sync waits for the review of held files, which releases those whose inserts the table has.
+const heldReviewTimeout = 3 * time.Second
 
 // newSalvageError refuses a request that needs every saved row. stage is not replication.NoSalvage.
 func (g *group) newSalvageError(stage replication.SalvageStage) error {
@@ -24,7 +28,7 @@ func (h *Host) SyncWithSalvage(ctx context.Context, tableUUID string) error {
 	if err != nil {
 		return err
 	}
-	for {
+	for heldSince := (time.Time{}); ; {
 		if err := h.Sync(ctx, tableUUID); err != nil {
 			return err
 		}
@@ -38,7 +42,12 @@ func (h *Host) SyncWithSalvage(ctx context.Context, tableUUID string) error {
 		case reply.Salvage == replication.NoSalvage:
 			return h.Sync(ctx, tableUUID) // The salvage of a peer can have ended since the last call.
 		case reply.Salvage == replication.HeldSalvage:
-			return errcode.NewPermanent(errcode.Unfinished, "replica %s is not in sync: %v", h.node.Name, g.newSalvageError(reply.Salvage))
+			err = errcode.NewPermanent(errcode.Unfinished, "replica %s is not in sync: %v", h.node.Name, g.newSalvageError(reply.Salvage))
+			if heldSince.IsZero() {
+				heldSince = time.Now()
+			} else if time.Since(heldSince) > heldReviewTimeout {
+				return err
+			}
 		default:
 			err = g.newSalvageError(reply.Salvage)
 		}
