@@ -262,6 +262,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-680](WRONG-680.md): A retry doubles the rows that a replaced view of a Null table has queued
 - [WRONG-681](WRONG-681.md): A copy that has applied only the last DELETE returns the rows of an earlier one
 - [WRONG-690](WRONG-690.md): A held insert without a copy stopped counting when its replica went down
+- [WRONG-840](WRONG-840.md): A stale read of an abandoned branch counted a moved token twice
 
 ## Crashes and failed guards
 
@@ -475,6 +476,10 @@ A class is that of the first report. A bug with several causes can have several 
 - [TEST-21](TEST-21.md): The simulated operator missed a replaced disk
 - [TEST-22](TEST-22.md): Two fault tests missed their set-up on a starved machine
 - [TEST-201](TEST-201.md): The history check accepts an acknowledged conflict
+- [TEST-202](TEST-202.md): The oracle took empty disks for old ones
+- [TEST-203](TEST-203.md): The oracle's allowances were wider than the documented exceptions
+- [TEST-204](TEST-204.md): The history check excused too much after a void
+- [TEST-208](TEST-208.md): Six checks had been loosened
 - [TEST-476](TEST-476.md): The copy of a paused process exited instead of the original
 - [TEST-692](TEST-692.md): The Kafka drill failed while its consumers read a held batch again
 - [TEST-693](TEST-693.md): The history check did not end beside inserts that a void had held

@@ -15,3 +15,6 @@ The operator decides before the final retries too. The count falls back to a def
 
 **A second race.** In a run of all tests on a starved machine, staged files were held 4 s after the last forced restore, when the operator had already found every node in sync. Each final read then waited for its whole timeout.
 The operator now also decides when a final read is refused for held inserts, and not otherwise. Nobody else has checked that change, and no run is known to have exercised it.
+
+**A third refusal.** With `-disasters "parts voided" -duration 100s -round-duration 2s -writers 8 -seed 7012`, the counting read of a table with a queue was refused for 2 minutes beside 8 held inserts, with the
+[documented](../../docs/insert-queue.md#reads) error of the queue. The fallback knew only the other message, and now knows both. No run has exercised that since. [TEST-204](TEST-204.md) has the two counts that remain untraced.

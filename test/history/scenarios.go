@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -298,7 +299,8 @@ func (d *activeDataLossFault) loseParts(ctx context.Context) error {
 		return r.waitUntil(ctx, func() error {
 			err := r.sendRead(ctx, target, request).getError()
 			// No discard is possible without the holder. Check judges the marked result of a default read like an unmarked one.
-			request.IsSequential = request.IsSequential && !isRefusedForHeldInserts(err)
+			isRefusedForQueue := err != nil && strings.Contains(err.Error(), "can have given up queued inserts") // A table with a queue reports them so.
+			request.IsSequential = request.IsSequential && !isRefusedForHeldInserts(err) && !isRefusedForQueue
 			return err
 		})
 	})
