@@ -18,4 +18,4 @@ Only the scenario `partial-checkpoint-and-lost-holders` reached `mayGiveUpPartia
 
 **Left.** `mayLoseEntries` ignores the journal of a reporter that has crashed before the proposal. `isUndetermined` and `mayDestroyRows` were not reviewed.
 
-**Tests.** The whole package passes with the narrowed oracle. So do 11,850 schedules from 8410000000: 6,000 plain ones, 1,500 with deletes, 750 with replacements, and 1,200 each with growth, queues and partial checkpoints.
+**Tests.** The whole package passes with the narrowed oracle. So do 13,350 schedules from 8410000000: 6,000 plain ones, 1,500 each with deletes and streams, 750 with replacements, and 1,200 each with growth, queues and partial checkpoints.
