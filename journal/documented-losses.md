@@ -22,7 +22,7 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [LOSS-208](bugs/LOSS-208.md) | A retry without a token, or of a stream's batch, is told that it is saved, although a forced restore has lost some of its rows. | **Partly.** A batch with other boundaries still gets code 235. That is not yet attempted, and [not indistinguishable](unfixable-cases.md#after-a-forced-restore). | `TestRetryWithoutTokenIsToldOfLostPartition`, `TestHeldBatchReturnsOffsetsWithoutRows`, `TestExpectedFailureOverlapHidesVoidedRows` |
 | LOSS-209 | The size guard of drops takes a shard that is silent for 2 s as empty. | **Fixed** with [LOSS-310](bugs/LOSS-310.md) | `TestDropGuardCountsEveryRow` |
 | LOSS-210 | Distinct equal inserts without tokens count once in a `Replicated` table: 500, -500 and 500 sum to 0. | **[Indistinguishable](unfixable-cases.md#inserts-upgrades-and-clones)** from a retry. [Tables without `ENGINE`](content-identity-package.md) no longer deduplicate. | `TestExpectedFailureDistinctEqualInsertWithoutTokenCountsOnce` |
-| [LOSS-13](bugs/LOSS-13-backup.md) | `ATTACH BACKUP` takes a new insert without a token for an equal dropped one of uncertain age, and skips rows. | **Fixed** by a refusal of that load. If a retry of uncertain age is frozen and dropped too, a load of both backups counts it twice. | `TestLoadBesideEqualInsertOfUncertainAgeIsRefused`, `TestStatementsOnThreeShards/uncertain` |
+| [LOSS-13](bugs/LOSS-13-backup.md) | `ATTACH BACKUP` takes a new insert without a token for an equal dropped one of uncertain age, and skips rows. | **Fixed** by a refusal of that load. So is the second load if both were frozen and dropped ([WRONG-910](bugs/WRONG-910.md)). | `TestLoadBesideEqualInsertOfUncertainAgeIsRefused`, `TestStatementsOnThreeShards/uncertain` |
 | [LOSS-211](bugs/LOSS-211.md) | A first row of strings such as `type,x` is taken for a header, and a line of only separators is skipped. | **Partly.** That row is refused. The line is still skipped, because it equals the empty row of a spreadsheet. | `TestLineWithColumnNameIsNotAlwaysHeader` |
 | [LOSS-212](bugs/LOSS-212.md) | After a void, a staged last copy is deleted because its first block ID was never logged. | **Partly.** A replay that is staged after the void is judged as before, but its source stays on disk. That is not yet attempted, and [not indistinguishable](unfixable-cases.md#after-a-forced-restore). | The scenario `last-copy-follows-unlogged-block`, `TestExpectedFailureReplayStagedAfterVoidIsRemoved` |
 | [LOSS-07](bugs/LOSS-07.md) | Parts that v0.2 has merged keep changed values of an added column. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** from values that a client supplied | `TestColumnsOfFormat1KeepTheirValues` for unmerged parts |

@@ -54,5 +54,5 @@ A report's `HasInserts` was derived from the insert count, which a shard with on
 
 - The clock has whole seconds, and an outage lasts from when the leader notices it until it notices the end. The 0.5 s until the next storage probe are within that resolution.
 - An epoch that 76083bc has led logs only each sixtieth, so the bound for many short epochs does not hold for it.
-- An equal insert whose earlier rows are all dropped is written, whatever its age. In the uncertain span it keeps its own origin, and [a later load of their backup is refused](bugs/LOSS-13-backup.md#an-equal-insert-of-uncertain-age).
+- An equal insert whose earlier rows are all dropped is written, whatever its age. In the uncertain span it inherits only a prefix of their origin, and [a later load of their backup is refused](bugs/LOSS-13-backup.md#an-equal-insert-of-uncertain-age).
 - [WRONG-86](bugs/WRONG-86.md) remains. The shard never saw those retries, so it has the history of a new, equal insert after the window. `docs/clients.md` has it.

@@ -68,7 +68,7 @@ The age is uncertain at the end of a window after a failover, and for a whole wi
 
 An insert still inherits the origin of rows that a void has removed, because salvage returns those without a question.
 
-**Cost and limits.** The load beside a true retry of uncertain age gets code 117, after it has loaded all other inserts. If that retry is frozen and dropped too, the two origins look like distinct inserts,
-and `allow_non_empty_tables = 1` loads both backups. Before, they counted once, also if they were distinct. Telling that case would need a mark in the insert record. An origin that was inherited earlier stays.
+**Cost and limits.** The load beside a true retry of uncertain age gets code 117, after it has loaded all other inserts. If that retry was frozen and dropped too, the two origins looked like distinct inserts.
+A shared prefix of the origin now shows it ([WRONG-910](WRONG-910.md)). An origin that was inherited earlier stays.
 
 **Tests.** `TestLoadBesideEqualInsertOfUncertainAgeIsRefused`, `TestStatementsOnThreeShards/uncertain`.

@@ -6,7 +6,7 @@
 
 **Cause.** The rule of [WRONG-511](WRONG-511.md) was in the engine's code for inserts, and a change of names did not pass it.
 
-**Fix.** The rule is now `State.CheckAppliedDeletes` of the catalog, for `INSERT ... SELECT`, `REPLACE PARTITION`, `EXCHANGE` and `RENAME`. For the last two the planner of the entry runs it, so no `DELETE` can come between.
+**Fix.** The rule is now `State.checkAppliedDeletes` of the catalog, for `INSERT ... SELECT`, `REPLACE PARTITION`, `EXCHANGE` and `RENAME`. For the last two the planner of the entry runs it, so no `DELETE` can come between.
 The replaced table can have lost its name in an earlier statement, so the state of the catalog remembers the former names of tables with backups. It derives them from the log.
 
 | Option | Result |
@@ -17,7 +17,6 @@ The replaced table can have lost its name in an earlier statement, so the state 
 
 **Cost.** An undo of a wrong `DELETE` needs `allow_deleted_rows = 1` in the `EXCHANGE` too. The check begins with cluster format version 5.
 
-**Left.** A table that was never restored, and returns to its name, keeps the rows that its replacement has deleted: after `REPEAT RESTORED DELETES`, nothing tells a new delete of the replacement from a repeated one.
-A table that `CREATE ... AS SELECT` fills from a copy is of no lineage, and has no check.
+**Left.** [WRONG-911](WRONG-911.md) has four further replacements, and [WRONG-913](WRONG-913.md) those that are open.
 
 **Test.** `TestStatementsOnThreeShards/replaced`.

@@ -167,11 +167,17 @@ func testCopiesKeepColumns(f *fixture) {
 	f.requireResult("SELECT id, clicks, price FROM positions.t", "1\t7\t200")
 
 	f.runStatements("TRUNCATE TABLE positions.t", "ALTER TABLE positions.t DROP COLUMN clicks", "ALTER TABLE positions.t ADD COLUMN refund UInt32")
-	for _, query := range []string{"SELECT * FROM positions.lost", "SELECT 2, 0, 0 UNION ALL SELECT * FROM positions.lost", "SELECT l.* FROM (SELECT * FROM positions.lost) AS l"} {
+	for _, query := range []string{"SELECT * FROM positions.lost", "SELECT 2, 0, 0 UNION ALL SELECT * FROM positions.lost", "SELECT l.* FROM (SELECT * FROM positions.lost) AS l",
+		"WITH l AS (SELECT * FROM positions.lost) SELECT * FROM l", "SELECT l.* FROM positions.t AS t RIGHT JOIN positions.lost AS l ON t.id = l.id"} {
 		f.requireError("INSERT INTO positions.t "+query, errcode.BadArguments, `"clicks"`, `"price"`, "name the columns")
 	}
 	f.runStatements("INSERT INTO positions.t SELECT * EXCEPT (clicks), 1 FROM positions.lost", "INSERT INTO positions.t (id, refund) SELECT id + 1, cost FROM positions.lost")
 	f.requireResult("SELECT id, price, refund FROM positions.t ORDER BY id", "1\t200\t1\n2\t0\t200")
+
+	// OTHER-912: the asterisk does not read the copy, whose column "clicks" has another ID.
+	f.runStatements("TRUNCATE TABLE positions.t", "ALTER TABLE positions.t RENAME COLUMN refund TO clicks", "CREATE TABLE positions.staging AS positions.t",
+		"INSERT INTO positions.staging VALUES (1, 2, 3), (4, 5, 6)", "INSERT INTO positions.t SELECT * FROM positions.staging WHERE id NOT IN (SELECT id FROM positions.lost)")
+	f.requireResult("SELECT id, price, clicks FROM positions.t", "4\t5\t6")
 }
 
 // WRONG-821
@@ -205,6 +211,59 @@ func testReplacementDoesNotReturnDeletedRows(f *fixture) {
 	// The table that leaves the name need not have the deletes of its replacement.
 	f.runStatements(restore, "DELETE FROM replaced.copy WHERE id = 3", exchange)
 	requireIDs("[4]")
+}
+
+// WRONG-911
+func testDescendantsDoNotReturnDeletedRows(f *fixture) {
+	const (
+		restoreCopy = "RESTORE TABLE lineage.copy AS lineage.%s FROM File('lineage-%d')"
+		create      = "CREATE OR REPLACE TABLE lineage.t ORDER BY id AS SELECT * FROM lineage.%s"
+		allow       = " SETTINGS allow_deleted_rows = 1"
+	)
+	requireIDs := func(expected string) {
+		f.t.Helper()
+		f.requireResult("SELECT arraySort(groupArray(id)) FROM lineage.t", expected)
+	}
+	requireRefusals := func(statements ...string) {
+		f.t.Helper()
+		for _, statement := range statements {
+			f.requireError(statement, errcode.BadArguments, "restore it again")
+		}
+	}
+	f.createPeople("lineage.t")
+	f.runStatements("DELETE FROM lineage.t WHERE id = 4", "BACKUP TABLE lineage.t TO File('lineage-0')", "RESTORE TABLE lineage.t AS lineage.copy FROM File('lineage-0')",
+		"BACKUP TABLE lineage.copy TO File('lineage-1')", fmt.Sprintf(restoreCopy, "second", 1))
+	const exchange = "EXCHANGE TABLES lineage.t AND lineage.second"
+	f.runStatements(exchange, exchange, "DELETE FROM lineage.t WHERE id = 1")
+	requireRefusals(exchange, fmt.Sprintf(create, "copy"), fmt.Sprintf(create, "second"))
+
+	// The restored table has the name in its backup, and takes the present one of the backed-up table.
+	f.runStatements("RENAME TABLE lineage.t TO lineage.live", "RESTORE TABLE lineage.t FROM File('lineage-0')", "DELETE FROM lineage.live WHERE id = 2")
+	requireRefusals("EXCHANGE TABLES lineage.live AND lineage.t")
+
+	// The last table with the name is no ancestor of the copy, but its successor.
+	f.runStatements("DROP TABLE lineage.live", "DELETE FROM lineage.t WHERE id = 2", "DROP TABLE lineage.t")
+	requireRefusals(fmt.Sprintf(restoreCopy, "t", 1), fmt.Sprintf(create, "copy"))
+	f.runStatements("DROP TABLE lineage.copy", "RESTORE TABLE lineage.t AS lineage.copy FROM File('lineage-0')", "BACKUP TABLE lineage.copy TO File('lineage-2')",
+		fmt.Sprintf(restoreCopy, "t", 2))
+	requireIDs("[3]")
+	f.runStatements(fmt.Sprintf(create, "copy"))
+	requireIDs("[3]")
+	f.runStatements(fmt.Sprintf(create, "second") + allow)
+	requireIDs("[1,2,3]")
+	f.runStatements("DROP TABLE lineage.t", fmt.Sprintf(restoreCopy, "t", 1)+allow)
+	requireIDs("[1,2,3]")
+}
+
+// WRONG-913. Each result should lack the deleted row, or a statement should be refused.
+func TestExpectedFailureTableThatWasNotRestoredReturnsDeletedRows(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1, "")
+	f.createPeople("t")
+	f.runStatements("BACKUP TABLE t TO File('b')", "RESTORE TABLE t AS copy FROM File('b')", "EXCHANGE TABLES t AND copy", "DELETE FROM t WHERE id = 1", "EXCHANGE TABLES t AND copy")
+	f.requireResult("SELECT count() FROM t WHERE id = 1", "1")
+	f.runStatements("DELETE FROM t WHERE id = 2", "CREATE TABLE filled ORDER BY id AS SELECT * FROM copy", "EXCHANGE TABLES t AND filled")
+	f.requireResult("SELECT count() FROM t WHERE id = 2", "1")
 }
 
 // WRONG-822

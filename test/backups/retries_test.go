@@ -45,4 +45,13 @@ func testLoadBesideEqualInsertOfUncertainAge(f *fixture) {
 		"RESTORE TABLE uncertain.t AS uncertain.copy FROM File('uncertain')", alter+"FREEZE WITH NAME 'uncertain'", alter+"DROP PARTITION 1", "INSERT INTO uncertain.copy"+values)
 	f.requireError(alter+"ATTACH BACKUP 'uncertain' SETTINGS allow_non_empty_tables = 1", errcode.IncorrectData, "can be its retry")
 	f.requireResult("SELECT count() FROM uncertain.copy SETTINGS select_sequential_consistency = 1", "1")
+
+	// WRONG-910: both attempts are frozen and dropped.
+	f.runStatements(alter + "FREEZE WITH NAME 'retried'")
+	for _, names := range [][2]string{{"uncertain", "retried"}, {"retried", "uncertain"}} {
+		load := alter + "ATTACH BACKUP '%s' SETTINGS allow_non_empty_tables = 1"
+		f.runStatements(alter+"DROP PARTITION 1", fmt.Sprintf(load, names[0]), fmt.Sprintf(load, names[0]))
+		f.requireError(fmt.Sprintf(load, names[1]), errcode.IncorrectData, "can be its retry")
+		f.requireResult("SELECT count() FROM uncertain.copy SETTINGS select_sequential_consistency = 1", "1")
+	}
 }

@@ -41,6 +41,7 @@ func TestStatementsOnThreeShards(t *testing.T) {
 	f.runSubtest("skipped", testCopyThatLacksEarlierDelete)
 	f.runSubtest("positions", testCopiesKeepColumns)
 	f.runSubtest("replaced", testReplacementDoesNotReturnDeletedRows)
+	f.runSubtest("lineage", testDescendantsDoNotReturnDeletedRows)
 	f.runSubtest("suspended", testBackupKeepsSuspendedDeletes)
 	f.runSubtest("derived", testCopyOfDerivedTarget)
 	f.runSubtest("uncertain", testLoadBesideEqualInsertOfUncertainAge)

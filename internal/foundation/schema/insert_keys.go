@@ -17,7 +17,7 @@ type InsertKeys struct {
 	// is not indexed under it: it holds the complement for ContentHash.RestoreHashes, from which a salvage derives the IDs of a retry.
 	RequestID BlockID `cbor:"3,keyasint,omitzero"`
 	// OriginID tells apart equal inserts without a token. It is random, or derives from an insert_fallback_token. A retry within the
-	// window inherits it, even after a drop, and a replay keeps it.
+	// window inherits it, even after a drop, and a replay keeps it. An insert that only can be such a retry inherits the high 32 bits.
 	OriginID uint64 `cbor:"4,keyasint,omitempty"`
 	// DigestSeed, if not 0, is the secret key of the hash that precedes SHA-256 in both digests. Only an insert with a token and
 	// without a RequestID has one, from cluster format version 4. No user may see it.

@@ -17,6 +17,8 @@ type Restored struct {
 	SourceUUID    string `json:"source_uuid,omitempty"`
 	SourceName    string `json:"source_name,omitempty"` // With its database.
 	SourceVersion uint64 `json:"source_version,omitempty"`
+	// EarlierSources has the tables from which the backed-up one descends through backups, oldest first.
+	EarlierSources []RestoredSource `json:"earlier_sources,omitempty"`
 	// Deletes has the DELETE statements that have followed the backup.
 	Deletes     []RestoredDeletes   `json:"deletes,omitempty"`
 	DeleteState RestoredDeleteState `json:"delete_state,omitempty"`
@@ -24,6 +26,21 @@ type Restored struct {
 	AppliedDeletes DeleteSet `json:"applied_deletes,omitempty"`
 	// RecordLoss is set only for the source of a restored view.
 	RecordLoss *RecordLoss `json:"record_loss,omitempty"`
+}
+
+// RestoredSource is a table at the time of its backup. It needs cluster format version 5.
+type RestoredSource struct {
+	UUID    string `json:"uuid"`
+	Name    string `json:"name"` // With its database.
+	Version uint64 `json:"version"`
+}
+
+// ListSources returns EarlierSources and the backed-up table, if that is known. r can be nil.
+func (r *Restored) ListSources() []RestoredSource {
+	if r == nil || r.SourceUUID == "" {
+		return nil
+	}
+	return append(slices.Clip(r.EarlierSources), RestoredSource{UUID: r.SourceUUID, Name: r.SourceName, Version: r.GetSourceVersion()})
 }
 
 // RecordLoss says that shards of a backed-up table had lost the records of removed inserts that its views keep. It needs cluster format version 5.
@@ -118,6 +135,11 @@ func (r *Restored) GetSourceVersion() uint64 { return cmp.Or(r.SourceVersion, r.
 // has applied, or 0. SourceVersion orders only the deletes of the backed-up table, because each restored table counts on from its own backup.
 func (r *Restored) FindUnappliedDelete(tableUUID string, required DeleteRange) uint64 {
 	applied := r.AppliedDeletes
+	for _, source := range r.EarlierSources {
+		if source.UUID == tableUUID {
+			applied = applied.Add(tableUUID, DeleteRange{Last: source.Version})
+		}
+	}
 	if r.SourceUUID == tableUUID || r.SourceUUID == "" {
 		applied = applied.Add(tableUUID, DeleteRange{Last: r.GetSourceVersion()})
 		// A clone has another history of that table, whose versions can lie within a range.

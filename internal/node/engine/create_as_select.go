@@ -53,6 +53,9 @@ func (x *execution) createTableAsSelect(ctx context.Context, statement sql.Creat
 	}
 	if err == nil {
 		publication := &ddl.PublishTable{CreateTable: &statement, StagingName: staging.Table}
+		if !x.settings.AllowDeletedRows {
+			publication.RestoredSources = x.restoredSources
+		}
 		if err = x.changeCatalog(ctx, publication); err == nil || errcode.Is(err, errcode.Unfinished) {
 			x.logRemovals(&statement, err)
 			return err

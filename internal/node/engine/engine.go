@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/node/querylog"
 	"lodestone.example/lodestone.git/internal/replica"
@@ -150,6 +151,8 @@ type execution struct {
 	progress query.Progress
 	result   Result
 	isWrite  bool // Its queries are never refused for overload.
+	// restoredSources has the restored tables that the query of an insert reads. checkCopy sets it.
+	restoredSources []*schema.Table
 }
 
 // Execute runs any statement except an INSERT with client data. A statement without a result does not call

@@ -30,6 +30,9 @@ func (x *execution) checkCopy(statement *sql.Insert) (copies []*schema.Table, _ 
 	}
 	for _, name := range x.progress.GetStatistics().TableNames {
 		source, err := state.Resolve(name)
+		if err == nil && source.Restored != nil {
+			x.restoredSources = append(x.restoredSources, source)
+		}
 		switch {
 		case err != nil: // A view or a dictionary. The tables that it reads have their own elements.
 			continue
@@ -61,12 +64,45 @@ func (x *execution) checkCopiedPositions(ctx context.Context, query *sql.Select,
 			}
 		}
 		for _, source := range copies {
+			if !x.maySelectFrom(branch, query.With, source) {
+				continue
+			}
 			if err := compareCopiedFields(source, insert.Table(), selected, insert.Fields()); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// maySelectFrom reports whether the FROM clause or a join of branch, which sees the items in with, can supply columns of table.
+// A view, a WITH item and a table function can. A subquery in an expression cannot.
+func (x *execution) maySelectFrom(branch *sql.Select, with []sql.WithItem, table *schema.Table) bool {
+	with = slices.Concat(with, branch.With)
+	mayReadTable := func(query *sql.Select, with []sql.WithItem) bool {
+		return slices.ContainsFunc(slices.Concat([]*sql.Select{query}, query.UnionAll), func(nested *sql.Select) bool {
+			return x.maySelectFrom(nested, slices.Concat(with, query.With), table)
+		})
+	}
+	return slices.ContainsFunc(slices.Concat([]sql.Join{{Source: branch.From}}, branch.Joins), func(join sql.Join) bool {
+		source := join.Source
+		switch {
+		case source == nil:
+			return false
+		case source.Select != nil:
+			return mayReadTable(source.Select, with)
+		case source.Function != nil:
+			return true
+		}
+		isNamed := func(item sql.WithItem) bool {
+			return item.Select != nil && source.Table == sql.TableName{Name: item.Name}
+		}
+		if slices.ContainsFunc(with, isNamed) {
+			return true
+		}
+		read, err := x.config.Catalog.GetState().Resolve(x.qualify(source.Table))
+		return err != nil || read.UUID == table.UUID
+	})
 }
 
 func compareCopiedFields(source, target *schema.Table, selected, inserted []column.Field) error {
@@ -133,12 +169,8 @@ func (x *execution) checkCopiedViewRows(source, target *schema.Table) error {
 }
 
 func (x *execution) checkCopiedDeletes(source *schema.Table, target *ddl.Table) error {
-	if !ddl.IsRestoredCopy(source, target.Definition) || x.settings.AllowDeletedRows {
+	if x.settings.AllowDeletedRows {
 		return nil
 	}
-	if source.HasSuspendedDeletes() {
-		return errcode.New(errcode.BadArguments, "the restored table %s can have deleted rows, because its restored deletes are suspended; "+
-			"run ALTER TABLE %[1]s REPEAT RESTORED DELETES, or FORGET RESTORED DELETES if such rows should stay", ddl.GetName(source))
-	}
-	return x.config.Catalog.GetState().CheckAppliedDeletes(source, target, x.config.Host.GetFormatVersion())
+	return x.config.Catalog.GetState().CheckCopiedRows(source, target, x.config.Host.GetFormatVersion())
 }

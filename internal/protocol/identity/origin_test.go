@@ -200,7 +200,7 @@ func TestLoadBesideEqualInsertOfUncertainAgeIsRefused(t *testing.T) {
 		"after forced restore": {manifest.EpochStart{LacksRecords: true}, 20, false, manifest.ConflictBlock},
 	} {
 		for _, firstGeneration := range []uint32{0, 1} {
-			state, first, equal := manifest.New(), createTokenlessEntry(1), createTokenlessEntry(2)
+			state, first, equal := manifest.New(), createTokenlessEntry(1<<32|1), createTokenlessEntry(2<<32|2)
 			first.Insert.Blocks[0].Generation = firstGeneration
 			writes := applyAtSeconds(state, 10, first)
 			applyAtSeconds(state, 11, truncateEntry)
@@ -220,6 +220,18 @@ func TestLoadBesideEqualInsertOfUncertainAgeIsRefused(t *testing.T) {
 			block := manifest.Block{BlockIdentity: first.Insert.Blocks[0].BlockIdentity, IsReloaded: true, OriginRule: manifest.KeepBothOrigins, SourceSeconds: 10}
 			if verdict, _ := identity.Decide(state, block, writes); verdict.Kind != test.expected {
 				t.Errorf("%s, generation %d: the load has verdict %+v, expected kind %d", name, firstGeneration, verdict, test.expected)
+			}
+
+			// WRONG-910: both are dropped, the index has deleted their records, and one is loaded before the other.
+			for loadedIndex, entries := range [][2]manifest.Entry{{first, equal}, {equal, first}} {
+				state, loaded := manifest.New(), createTokenlessEntry(0)
+				loaded.Insert.Blocks[0].BlockIdentity = entries[0].Insert.Blocks[0].BlockIdentity
+				loaded.Insert.Blocks[0].BlockOrigin = manifest.BlockOrigin{IsReloaded: true, IsReplayed: true}
+				writes := applyAtSeconds(state, 1000, loaded)
+				block.BlockIdentity = entries[1].Insert.Blocks[0].BlockIdentity
+				if verdict, _ := identity.Decide(state, block, writes); verdict.Kind != test.expected && test.expected != manifest.DuplicateBlock {
+					t.Errorf("%s, generation %d: the load beside attempt %d has verdict %+v, expected kind %d", name, firstGeneration, loadedIndex, verdict, test.expected)
+				}
 			}
 		}
 	}

@@ -126,7 +126,7 @@ func (r *statementRun) planRestore(ctx context.Context, stored *root) (publicati
 	if err != nil {
 		return nil, nil, err
 	}
-	publication = &ddl.PublishRestore{Databases: selected.databases}
+	publication = &ddl.PublishRestore{Databases: selected.databases, AllowsDeletedRows: r.AllowsDeletedRows}
 	var statements []sql.Statement
 	for _, table := range selected.tables {
 		object := ddl.RestoredObject{Source: table.record, Name: table.newName, ViewName: table.viewName}

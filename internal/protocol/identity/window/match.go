@@ -25,6 +25,9 @@ func MatchInsert(state *manifest.Manifest, now manifest.InsertClock, block manif
 	match := manifest.Match{Generation: chooseGeneration(state, block, writes, now), OriginID: block.Keys.OriginID}
 	hasOrigin := func(write manifest.BlockWrite) bool { return isReplay && block.Keys.HasOriginOf(write.Keys) }
 	hasOwnOrigin := slices.ContainsFunc(writes, hasOrigin)
+	if !hasOwnOrigin && hasUncertainAttempt(block, writes) {
+		return manifest.Match{Refusal: manifest.ConflictBlock}
+	}
 	var written manifest.BlockIdentity
 	for _, write := range writes {
 		switch {

@@ -6,28 +6,27 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
-// mayHaveUnknownRetry reports whether live has an insert of a client that can be within the window of a reloaded block, and could not
-// inherit its origin. Either indexed lacks the dropped attempt, as it does after a loss of journals, or the age of that was uncertain.
+// originPrefixMask selects the bits that an insert inherits from the origin ID of a dropped attempt of uncertain age. The stored rows thus
+// show that one can be the retry of the other, also after the index has deleted both records. A renumbered generation has the other bits.
+const originPrefixMask uint64 = 0xffffffff_00000000
+
+// mayHaveUnknownRetry reports whether indexed lacks the dropped attempt of a reloaded block, as it does after a loss of journals,
+// and live has an insert of a client that can be within its window. That insert could not inherit the origin.
 func mayHaveUnknownRetry(state *manifest.Manifest, block manifest.Block, indexed, live []manifest.BlockWrite) bool {
-	if !block.IsReloaded || block.Keys.OriginID == 0 {
-		return false
+	isDroppedAttempt := func(write manifest.BlockWrite) bool {
+		return block.Keys.HasOriginOf(write.Keys) && isRemovedAttempt(state, write)
 	}
-	dropped := slices.DeleteFunc(slices.Clone(indexed), func(write manifest.BlockWrite) bool {
-		return !block.Keys.HasOriginOf(write.Keys) || !isRemovedAttempt(state, write)
-	})
-	return slices.ContainsFunc(live, func(write manifest.BlockWrite) bool {
+	return block.IsReloaded && block.Keys.OriginID != 0 && !slices.ContainsFunc(indexed, isDroppedAttempt) && slices.ContainsFunc(live, func(write manifest.BlockWrite) bool {
 		clientWindow, sourceClock := write.GetWindow(), manifest.InsertClock{Seconds: uint64(block.SourceSeconds), Count: write.Clock.Count}
-		switch {
-		case clientWindow == manifest.Window{}:
-			return false
-		case len(dropped) == 0:
-			return block.SourceSeconds == 0 || clientWindow.Includes(sourceClock, write.Clock)
-		}
-		return !block.Keys.HasOriginOf(write.Keys) && slices.ContainsFunc(dropped, func(attempt manifest.BlockWrite) bool {
-			return attempt.Position.Index < write.Position.Index && clientWindow.Includes(attempt.Clock, write.Clock) &&
-				!isCertainlyInside(state, write.Clock, clientWindow, attempt, indexed)
-		})
+		return clientWindow != manifest.Window{} && (block.SourceSeconds == 0 || clientWindow.Includes(sourceClock, write.Clock))
 	})
+}
+
+// hasUncertainAttempt reports whether block is from a backup or reloaded, and live has an origin ID with the prefix of that of block.
+func hasUncertainAttempt(block manifest.Block, live []manifest.BlockWrite) bool {
+	prefix := block.Keys.OriginID & originPrefixMask
+	return prefix != 0 && (block.IsReloaded || block.OriginRule != manifest.IgnoreOrigin) &&
+		slices.ContainsFunc(live, func(write manifest.BlockWrite) bool { return write.Keys.OriginID&originPrefixMask == prefix })
 }
 
 // matchesWrite reports whether write, which was found through an ID of block or of another such write, can belong to the insert of block.
@@ -45,7 +44,7 @@ func isOtherInsert(state *manifest.Manifest, block manifest.Block, write manifes
 }
 
 // chooseOriginID returns the origin of a new block: that of the newest attempt within its window whose rows are all removed, or its own.
-// It keeps its own too if that attempt was dropped and has an uncertain age, so that a load of its rows is refused and not skipped.
+// If that attempt was dropped and has an uncertain age, it inherits only the prefix, so that a load of either beside the other is refused.
 // Only its generation identifies an attempt without an origin, so minGeneration is that generation, and otherwise 0.
 func chooseOriginID(state *manifest.Manifest, block manifest.Block, indexed, live []manifest.BlockWrite, now manifest.InsertClock) (originID uint64, minGeneration uint32) {
 	newest, newestIndex := manifest.BlockIdentity{Keys: block.Keys}, uint64(0)
@@ -66,7 +65,7 @@ func chooseOriginID(state *manifest.Manifest, block manifest.Block, indexed, liv
 			(isCertainlyInside(state, now, block.Window, write, indexed) || state.ListLostPartitions(write) != nil)
 	}
 	if newest.Keys.OriginID != 0 && !slices.ContainsFunc(indexed, isRetried) {
-		return block.Keys.OriginID, 0
+		return newest.Keys.OriginID&originPrefixMask | block.Keys.OriginID&^originPrefixMask, 0
 	}
 	return newest.Keys.OriginID, 0
 }

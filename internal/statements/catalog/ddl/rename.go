@@ -7,6 +7,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
 )
 
@@ -17,6 +18,8 @@ const CreationPrefix = "_tmp_create_"
 type PublishTable struct {
 	*sql.CreateTable
 	StagingName sql.TableName
+	// RestoredSources has the restored tables that the query has read. It is nil with allow_deleted_rows = 1.
+	RestoredSources []*schema.Table
 }
 
 // createOrReplace runs create, and with orReplace drops the table that has the name in the same entry.
@@ -48,6 +51,13 @@ func (p *planner) publishTable(statement *PublishTable) error {
 	}
 	if _, err := p.checkNewName(name, false); err != nil {
 		return err
+	}
+	for _, source := range statement.RestoredSources {
+		if replaced := p.findReplacedTable(source, name); replaced != nil {
+			if err := p.state.CheckCopiedRows(source, replaced, p.FormatVersion.Get()); err != nil {
+				return err
+			}
+		}
 	}
 	definition := p.changeTable(staged.UUID).Definition
 	definition.Name = name.Name

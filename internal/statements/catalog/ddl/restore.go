@@ -37,6 +37,8 @@ type PublishRestore struct {
 	sql.Options
 	Databases []*Database
 	Objects   []RestoredObject
+	// AllowsDeletedRows is the setting allow_deleted_rows.
+	AllowsDeletedRows bool
 }
 
 // RestoredObject is a table, a view or a dictionary of a backup.
@@ -146,6 +148,9 @@ func (p *planner) publishRestore(statement *PublishRestore) error {
 			if err := p.bindDistributedTables(table.Definition); err != nil {
 				return err
 			}
+			if err := p.checkRestoredName(table.Definition); err != nil && !statement.AllowsDeletedRows {
+				return err
+			}
 		}
 	}
 	return p.FormatVersion.Get().Require(clusterformat.Version4, "RESTORE")
@@ -175,7 +180,7 @@ func (p *planner) putRestoredObject(object RestoredObject) (table *Table, _ erro
 			table.Definition.Restored = &schema.Restored{
 				LineageUUID: staged.Restored.LineageUUID, Version: staged.Restored.Version, SourceUUID: source.Definition.UUID, Deletes: object.Deletes,
 				DeleteState: object.DeleteState, AppliedDeletes: object.AppliedDeletes, SourceName: GetName(source.Definition).String(), SourceVersion: source.Definition.Version,
-				RecordLoss: object.RecordLoss,
+				RecordLoss: object.RecordLoss, EarlierSources: source.Definition.Restored.ListSources(),
 			}
 		}
 		table.IsTTLSuspended, table.KafkaTopics = source.IsTTLSuspended, source.KafkaTopics

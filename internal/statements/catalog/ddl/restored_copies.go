@@ -11,7 +11,7 @@ import (
 )
 
 // A restored copy must not return rows that its table has deleted. Each statement that moves the rows of such a copy into the table, or
-// gives it the name of the table, calls CheckAppliedDeletes.
+// gives it the name of the table, calls checkAppliedDeletes.
 
 // RenameWithDeletedRows is a RENAME or an EXCHANGE with allow_deleted_rows = 1.
 type RenameWithDeletedRows struct{ *sql.Rename }
@@ -21,8 +21,18 @@ func IsRestoredCopy(source, target *schema.Table) bool {
 	return source.UUID != target.UUID && source.Restored != nil && source.GetLineageUUID() == target.GetLineageUUID()
 }
 
-// CheckAppliedDeletes fails if source is a restored copy of target, and its restore has not applied a DELETE whose rows target lacks.
-func (s *State) CheckAppliedDeletes(source *schema.Table, target *Table, formatVersion clusterformat.Version) error {
+// CheckCopiedRows fails if source is a restored copy of target, and can have rows that target has deleted. A copy of those rows does not
+// take the suspended deletes of source with it.
+func (s *State) CheckCopiedRows(source *schema.Table, target *Table, formatVersion clusterformat.Version) error {
+	if IsRestoredCopy(source, target.Definition) && source.HasSuspendedDeletes() {
+		return errcode.New(errcode.BadArguments, "the restored table %s can have deleted rows, because its restored deletes are suspended; "+
+			"run ALTER TABLE %[1]s REPEAT RESTORED DELETES, or FORGET RESTORED DELETES if such rows should stay", GetName(source))
+	}
+	return s.checkAppliedDeletes(source, target, formatVersion)
+}
+
+// checkAppliedDeletes fails if source is a restored copy of target, and its restore has not applied a DELETE whose rows target lacks.
+func (s *State) checkAppliedDeletes(source *schema.Table, target *Table, formatVersion clusterformat.Version) error {
 	// Before version 5, a table does not record which deletes its restore has applied.
 	if !IsRestoredCopy(source, target.Definition) || formatVersion < clusterformat.Version5 {
 		return nil
@@ -31,7 +41,7 @@ func (s *State) CheckAppliedDeletes(source *schema.Table, target *Table, formatV
 		for _, required := range ranges {
 			if version := source.Restored.FindUnappliedDelete(tableUUID, required); version != 0 && tableUUID != source.UUID {
 				return errcode.New(errcode.BadArguments, "the restored table %s can have rows that the DELETE with mutation_id %010d has removed from %s; "+
-					"restore it again, or set allow_deleted_rows = 1, which returns such rows unless you have deleted them from the restored table too",
+					"restore it again from a backup of %[3]s, or set allow_deleted_rows = 1, which returns such rows unless you have deleted them from the restored table too",
 					GetName(source), version, GetName(target.Definition))
 			}
 		}
@@ -99,21 +109,45 @@ func (s *State) findLastTableWithName(lineageUUID string, name sql.TableName) *T
 	return nil
 }
 
-// checkReplacedTable precedes the rename of table to name. It fails if table was restored, replaces the table of its backup or a successor
-// under the name in that backup, and can have rows which that has deleted. Those are the deletes that a new restore would apply.
-func (p *planner) checkReplacedTable(table *schema.Table, name sql.TableName) error {
+// findReplacedTable returns the table whose deletes count if table or its rows get name, or nil. That is the last of the lineage with name,
+// if table descends from it through backups, or name is in one of those backups.
+func (p *planner) findReplacedTable(table *schema.Table, name sql.TableName) *Table {
 	restored := table.Restored
-	if restored == nil || restored.SourceName == GetName(table).String() { // The table that it had replaced can return.
+	if restored == nil {
 		return nil
 	}
 	replaced := p.state.findLastTableWithName(restored.LineageUUID, name)
 	if replaced == nil {
 		return nil
 	}
+	replacedUUID := replaced.Definition.UUID
+	if restored.SourceName == GetName(table).String() && p.state.FindTableByUUID(replacedUUID) == nil {
+		return nil // A replacement that leaves its name can reuse the one under which its predecessor was dropped.
+	}
+	isSource := func(source schema.RestoredSource) bool {
+		return source.UUID == replacedUUID || source.Name == name.String()
+	}
 	// A table that was restored before cluster format version 5 knows only the first table of its lineage.
-	isBackedUp := replaced.Definition.UUID == restored.SourceUUID || restored.SourceUUID == "" && replaced.Definition.Restored == nil
-	if !isBackedUp && name.String() != restored.SourceName {
+	if replacedUUID != restored.LineageUUID && !slices.ContainsFunc(restored.ListSources(), isSource) {
 		return nil
 	}
-	return p.state.CheckAppliedDeletes(table, replaced, p.FormatVersion.Get())
+	return replaced
+}
+
+// checkReplacedTable precedes the rename of table to name. It fails if table can have rows that the result of findReplacedTable has deleted.
+func (p *planner) checkReplacedTable(table *schema.Table, name sql.TableName) error {
+	if replaced := p.findReplacedTable(table, name); replaced != nil {
+		return p.state.checkAppliedDeletes(table, replaced, p.FormatVersion.Get())
+	}
+	return nil
+}
+
+// checkRestoredName is checkReplacedTable for the name that a RESTORE gives table. The restore itself applies the deletes of the backed-up
+// table and those under the name in the backup, so only the earlier sources remain.
+func (p *planner) checkRestoredName(table *schema.Table) error {
+	replaced := p.findReplacedTable(table, GetName(table))
+	if replaced == nil || replaced.Definition.UUID == table.Restored.SourceUUID || table.Restored.SourceName == GetName(table).String() {
+		return nil
+	}
+	return p.state.checkAppliedDeletes(table, replaced, p.FormatVersion.Get())
 }
