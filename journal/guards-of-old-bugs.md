@@ -65,5 +65,5 @@ This table names the present test of each of their cases. It replaces the names 
 
 **Not guarded.** The tests of power loss use a file system in memory. None cuts the power of a real one under load, as the script did.
 
-**The scripts themselves.** Fourteen ran again, with `ReplicatedMergeTree` where they name no engine. They showed only the refusals and accepted differences of this table.
-The one for divergent coordinators cannot set up its revisions any more.
+**The scripts themselves.** Seventeen ran again, with `ReplicatedMergeTree` where they name no engine, and none showed a new bug. Their failures were the accepted differences of this table, or a refusal or a wait that ended the script.
+Two never reached their fault: that for divergent coordinators cannot set up its revisions, and in that for two processes one of them no longer listens. Of the five cases of an assumed loss, only the missed drops and the second loss ran.

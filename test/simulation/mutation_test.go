@@ -29,7 +29,7 @@ type edit struct {
 
 // TestMutationsApply keeps the mutations in step with the code, without the cost of building them.
 func TestMutationsApply(t *testing.T) {
-	for _, m := range slices.Concat(mutations, forcedMutations, unprovenMutations, handoverMutations, mergeMutations, queueMutations, streamMutations, growthMutations, partialBatchMutations, backupMutations, replacementMutations, earlyCommitMutations, deleteScenarioMutations, deleteMutations, catalogMutations) {
+	for _, m := range slices.Concat(mutations, forcedMutations, unprovenMutations, handoverMutations, mergeMutations, queueMutations, streamMutations, growthMutations, partialBatchMutations, backupMutations, replacementMutations, earlyCommitMutations, allowanceMutations, deleteScenarioMutations, deleteMutations, catalogMutations) {
 		t.Run(m.rule, func(t *testing.T) { applyEdits(t, m.edits) })
 	}
 }
@@ -40,7 +40,7 @@ func TestMutationsAreDetected(t *testing.T) {
 	if !*runsMutations {
 		t.Skip("requires -mutations")
 	}
-	checkMutations(t, ".", slices.Concat(mutations, forcedMutations, unprovenMutations, handoverMutations, mergeMutations, queueMutations, streamMutations, growthMutations, partialBatchMutations, backupMutations, replacementMutations, earlyCommitMutations, deleteScenarioMutations))
+	checkMutations(t, ".", slices.Concat(mutations, forcedMutations, unprovenMutations, handoverMutations, mergeMutations, queueMutations, streamMutations, growthMutations, partialBatchMutations, backupMutations, replacementMutations, earlyCommitMutations, allowanceMutations, deleteScenarioMutations))
 	checkMutations(t, filepath.Join("..", "..", "internal", "statements", "catalog"), catalogMutations)
 }
 
