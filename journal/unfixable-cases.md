@@ -21,31 +21,31 @@ ClickHouse here is the embedded 26.7, with `non_replicated_deduplication_window`
 
 ## Inserts, upgrades and clones
 
-Nobody else has checked these yet.
+The verdicts are those of [a model that wrote none of the code](check-documented-losses.md).
 
-| Case | The harmless history with the same evidence | What a refusal would stop | Test |
-| --- | --- | --- | --- |
-| LOSS-210: distinct equal inserts without tokens count once | The reply to the first 500 was lost, and the client retries after another has sent -500. The bytes, the node and the times are the same. | Every retry without a token, whose success is the purpose of the engine. | `TestExpectedFailureDistinctEqualInsertWithoutTokenCountsOnce` |
-| WRONG-210: a retry with a token after `DROP PARTITION` | An operator drops a partition, and runs its loader again with the same files and tokens. Both can follow the drop at once, or after hours. The server cannot see whether a reply arrived. | Every such reload, which P2 promises. A refusal for a time would be retried, and only delay the same result. | `TestExpectedFailureRetryWithTokenIsStoredAgainAfterDropOrExchange` |
-| WRONG-210: after `EXCHANGE` or `RENAME` | A producer replays its batches into the rebuilt table, which lacks them. Whether that table has the rows under another identity, as after `INSERT ... SELECT`, is not recorded for each token. | That replay, and each load of the same batches into an exchanged staging table. A duplicate would lose their rows. | The same |
-| WRONG-208: `2027030410` | A Unix time of March 2034. A column of such values equals one of a few seconds in that month. | [About 0.9% of the seconds](ambiguous-input.md) of 15 months | `TestExpectedFailureHourOfTenDigitsIsUnixTime` |
-| [WRONG-45](bugs/WRONG-45.md): an empty field in CSV, then in TSV | The first insert had no value, and a second has an empty string. [A build that equated them](bugs/LOSS-54.md) discarded one of the distinct inserts `1,` and `1,""`. | Only inserts that differ in that field alone, so this is a failed attempt rather than an impossibility. A lookup like that of [WRONG-209](bugs/WRONG-209.md) was not built: it would hash each insert twice, and give one with an empty string a second shard to depend on, for good. | `TestAbsentAndEmptySkippedFieldsAreDistinct` |
-| [WRONG-81](bugs/WRONG-81.md): a fallback token of v0.3, in other bytes after the window | An equal insert with another fallback token. [The record cannot show the token.](fallback-token-origin.md#attempts-that-76083bc-has-saved) | Every equal insert with a new fallback token, at any age | `TestFallbackTokenOfPreviousReleaseMatchesOnlyItsBytesAfterWindow` |
-| An asynchronous retry across v0.3 and a later build | A second, equal asynchronous insert, which the later build stores by default. In the other direction the retry reaches v0.3, which cannot be changed. | Equal asynchronous inserts, which that default exists to keep | `TestAsynchronousLoadStatesItsDeduplication` for the setting that avoids it |
-| CRASH-200: a clone with the original's host names on its etcd | A site is cut off from everything but etcd, and its volumes start elsewhere under the same names. The newer processes must end the older ones. A directory of v0.3 has no address, so its copy equals its own upgrade. | [An ID of the machine](copies.md#what-tells-a-copy-from-the-original) changes at each start of a container, and a cloned machine keeps it. The original cannot just keep running, because both would write to its keys. | `TestExpectedFailureUndeclaredCloneEndsNodesOfOriginal`, with moved copies |
+| Case | The harmless history with the same evidence | What a refusal would stop | Test | Verdict |
+| --- | --- | --- | --- | --- |
+| LOSS-210: distinct equal inserts without tokens count once | The reply to the first 500 was lost, and the client retries after another has sent -500. The bytes, the node and the times are the same. | Every retry without a token, whose success is the purpose of the engine. | `TestExpectedFailureDistinctEqualInsertWithoutTokenCountsOnce` | Stands |
+| WRONG-210: a retry with a token after `DROP PARTITION` | An operator drops a partition, and runs its loader again with the same files and tokens. Both can follow the drop at once, or after hours. The server cannot see whether a reply arrived. | Every such reload, which P2 promises. A refusal for a time would be retried, and only delay the same result. | `TestExpectedFailureRetryWithTokenIsStoredAgainAfterDropOrExchange` | Stands: a reply that the network loses leaves no trace, and the reload is promised. |
+| WRONG-210: after `EXCHANGE` or `RENAME` | A producer replays its batches into the rebuilt table, which lacks them. Whether that table has the rows under another identity, as after `INSERT ... SELECT`, is not recorded for each token. | That replay, and each load of the same batches into an exchanged staging table. A duplicate would lose their rows. | The same | **Does not stand**, by reading. The histories are equal, but the earlier table of that name still has the token. A refusal of only those tokens stops replays after a rename, not ordinary traffic. It is a trade, and is not built. |
+| WRONG-208: `2027030410` | A Unix time of March 2034. A column of such values equals one of a few seconds in that month. | [About 0.9% of the seconds](ambiguous-input.md) of 15 months | `TestExpectedFailureHourOfTenDigitsIsUnixTime` | Stands: in those months nearly every batch has such a second. |
+| [WRONG-45](bugs/WRONG-45.md): an empty field in CSV, then in TSV | The first insert had no value, and a second has an empty string. [A build that equated them](bugs/LOSS-54.md) discarded one of the distinct inserts `1,` and `1,""`. | Only inserts that differ in that field alone, so this is a failed attempt rather than an impossibility. A lookup like that of [WRONG-209](bugs/WRONG-209.md) was not built: it would hash each insert twice, and give one with an empty string a second shard to depend on, for good. | `TestAbsentAndEmptySkippedFieldsAreDistinct` | Does not stand, as its row says |
+| [WRONG-81](bugs/WRONG-81.md): a fallback token of v0.3, in other bytes after the window | An equal insert with another fallback token. [The record cannot show the token.](fallback-token-origin.md#attempts-that-76083bc-has-saved) | Every equal insert with a new fallback token, at any age | `TestFallbackTokenOfPreviousReleaseMatchesOnlyItsBytesAfterWindow` | **Does not stand**, by reading. The histories are equal, but the refusal can be limited to tables without a `DigestKeyID`, like the hold of WRONG-98, and to those with such a default. It is not built. |
+| An asynchronous retry across v0.3 and a later build | A second, equal asynchronous insert, which the later build stores by default. In the other direction the retry reaches v0.3, which cannot be changed. | Equal asynchronous inserts, which that default exists to keep | `TestAsynchronousLoadStatesItsDeduplication` for the setting that avoids it | **Does not stand**, by reading; both directions stored 2 rows. To keep the default of v0.3 until one window after finalization would cover both, and treat equal inserts only as that cluster always has. It is not built. |
+| CRASH-200: a clone with the original's host names on its etcd | A site is cut off from everything but etcd, and its volumes start elsewhere under the same names. The newer processes must end the older ones. A directory of v0.3 has no address, so its copy equals its own upgrade. | [An ID of the machine](copies.md#what-tells-a-copy-from-the-original) changes at each start of a container, and a cloned machine keeps it. The original cannot just keep running, because both would write to its keys. | `TestExpectedFailureUndeclaredCloneEndsNodesOfOriginal`, with moved copies | **Does not stand**, by reading. The histories are equal, but in both the older process can still answer through etcd. To refuse the newer one only then stops no ordinary restart, only the takeover from a live, isolated site. It is a trade, and is not built. |
 
 ## After a forced restore
 
-Nobody else has checked these arguments yet. Each names two histories that leave the same bytes on every disk that can be read.
+The same model gave these verdicts, by reading. Each argument names two histories that leave the same bytes on every disk that can be read.
 
-| Case | The two histories | Why no refusal fits |
-| --- | --- | --- |
-| [WRONG-213](bugs/WRONG-213.md): an insert of unknown outcome appears | The leader journals an insert, and stops. In one, a follower has journaled it too, and the client has its reply. In the other, neither message arrived. That follower's disk is then lost. The leader stores nothing between the acknowledgement of its follower and its reply. | The first is a saved insert, which salvage must return. Only the last entries of a journal are in doubt, but under load each fork has some, so each would need an operator, and refuse sequential reads until then. To hold only those is possible if the journal has a later commit index; that is a trade, which [held-inserts.md](held-inserts.md) has rejected. |
-| WRONG-212: part of an insert | A part names two partitions, and only one is on a disk. The other was destroyed, or the TTL had dropped it in a journal that is lost. | The shard already refuses inserts and reads until an operator decides. To refuse the flag too would lose the last copy of saved rows in the second history. |
-| WRONG-212: a refused insert | A staged file has no entry. Its entry was in the journals that are lost, or was never written. | It is held. Only its client knows the reply, and a replay is the only way to return a saved one. |
-| WRONG-212: dropped rows | The adopted disk has rows from before a change of the TTL. The lost replicas had dropped them, or had not reached them yet. | As in the first case: the flag is the answer to a refusal. |
-| WRONG-212: a view counts a replay again | The source has lost its record of an insert. The archive in the target has its rows, or equal rows of another insert: an archive names no inserts. | It is held as `counted`. Without a replay, the source lacks saved rows. |
-| [WRONG-201](bugs/WRONG-201.md): a retry after a `TRUNCATE`, or beside newer rows | Token A was counted and truncated, or token B with the same rows was. All journals are lost, and A arrives. | A refusal would stop every insert with a token into that source for 30 days. This holds only for the present format: records in part files would separate the two, and were not tried. |
+| Case | The two histories | Why no refusal fits | Verdict |
+| --- | --- | --- | --- |
+| [WRONG-213](bugs/WRONG-213.md): an insert of unknown outcome appears | The leader journals an insert, and stops. In one, a follower has journaled it too, and the client has its reply. In the other, neither message arrived. That follower's disk is then lost. The leader stores nothing between the acknowledgement of its follower and its reply. | The first is a saved insert, which salvage must return. Only the last entries of a journal are in doubt, but under load each fork has some, so each would need an operator, and refuse sequential reads until then. To hold only those is possible if the journal has a later commit index; that is a trade, which [held-inserts.md](held-inserts.md) has rejected. | The histories are equal. The rest is a trade, as the row says: a hold follows only a fork, and stops no insert. |
+| WRONG-212: part of an insert | A part names two partitions, and only one is on a disk. The other was destroyed, or the TTL had dropped it in a journal that is lost. | The shard already refuses inserts and reads until an operator decides. To refuse the flag too would lose the last copy of saved rows in the second history. | Stands |
+| WRONG-212: a refused insert | A staged file has no entry. Its entry was in the journals that are lost, or was never written. | It is held. Only its client knows the reply, and a replay is the only way to return a saved one. | Stands |
+| WRONG-212: dropped rows | The adopted disk has rows from before a change of the TTL. The lost replicas had dropped them, or had not reached them yet. | As in the first case: the flag is the answer to a refusal. | Stands |
+| WRONG-212: a view counts a replay again | The source has lost its record of an insert. The archive in the target has its rows, or equal rows of another insert: an archive names no inserts. | It is held as `counted`. Without a replay, the source lacks saved rows. | Stands |
+| [WRONG-201](bugs/WRONG-201.md): a retry after a `TRUNCATE`, or beside newer rows | Token A was counted and truncated, or token B with the same rows was. All journals are lost, and A arrives. | A refusal would stop every insert with a token into that source for 30 days. This holds only for the present format: records in part files would separate the two, and were not tried. | Stands for the present format only |
 
 These remainders are **not** of that kind, and nobody has attempted them:
 
