@@ -26,6 +26,17 @@ func writeS3Error(w http.ResponseWriter, status int, code string) {
 	_, _ = fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code) // The client retries a broken response too.
 }
 
+// observedResponse passes the status of a response to observeStatus before the client can receive it.
+type observedResponse struct {
+	http.ResponseWriter
+	observeStatus func(status int)
+}
+
+func (r observedResponse) WriteHeader(status int) {
+	r.observeStatus(status)
+	r.ResponseWriter.WriteHeader(status)
+}
+
 func TestS3Faults(t *testing.T) {
 	t.Parallel()
 	destination := startS3Server(t)
@@ -51,6 +62,11 @@ func TestS3Faults(t *testing.T) {
 			piece := request.URL.Query().Get("partNumber")
 			if piece == "1" {
 				firstPieceCount.Add(1)
+				w = observedResponse{w, func(status int) {
+					if status == http.StatusInternalServerError { // The new server fails some first pieces itself, and the client must repeat those.
+						firstPieceCount.Add(-1)
+					}
+				}}
 			}
 			if piece == "3" && failureCount.Add(1) <= 4 {
 				writeS3Error(w, http.StatusTooManyRequests, "TooManyRequests")
