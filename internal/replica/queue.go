@@ -163,6 +163,11 @@ func (h *Host) HasRegistryFault(ctx context.Context, tableUUID string) bool {
 	return g != nil && g.hasRegistryFault(ctx, registryFull)
 }
 
+// IsShardDown asks the replicas of group once, and reports whether none names a leader.
+func (h *Host) IsShardDown(group manifest.GroupID) bool {
+	return h.config.Shards.CheckLeader(group) != nil
+}
+
 // CheckHead fails unless the registry has the head that a leader of group wrote last.
 func (h *Host) CheckHead(ctx context.Context, group manifest.GroupID) error {
 	heads, err := h.registry.ReadHeads(ctx, []manifest.GroupID{group})

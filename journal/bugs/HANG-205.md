@@ -13,3 +13,7 @@ Settings that forbid stale results keep the error, and so do `INSERT ... SELECT`
 
 **Tests.** `TestOneShardDoesNotAnswerWithoutItsQueuedRows` requires the mark, and the former errors under those settings. The history check accepts a mark without an outage of the registry only
 for a read of one replica of such a table that has taken 2 s, and its `FREEZE` forbids stale results.
+
+**A slow shard is not down.** One history on overloaded disks, without a fault, reported an unmarked read of one replica that lacked an insert. It had taken 2.25 s. The check clears the marks that follow a forced restore, and then requires every row,
+so the likely cause is this mark, for a shard that was only slow. The record was not kept, so that is not proven; no other cause was found by reading the read's wait and the deliveries.
+The read is now marked only if no replica of that shard names a leader (`TestOnlyShardThatIsDownMarksReadOfReplica`), and the check keeps the mark of a read that can be such a one.

@@ -6,11 +6,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/protocol/insertqueue"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -126,5 +128,29 @@ func TestRestartChecksQueueAgain(t *testing.T) {
 		if waitCount := script.waitCount.Load(); waitCount != 1 || statistics.Stale {
 			t.Errorf("%s: %d waits for the queue, stale %t; expected 1 and an unmarked result", name, waitCount, statistics.Stale)
 		}
+	}
+}
+
+// silentQueue has a valid registry, and gets no report of shard 2.
+type silentQueue struct {
+	fakeQueue
+	isDown bool
+}
+
+func (silentQueue) CheckHead(context.Context, manifest.GroupID) error { return nil }
+
+func (q silentQueue) IsShardDown(manifest.GroupID) bool { return q.isDown }
+
+func TestOnlyShardThatIsDownMarksReadOfReplica(t *testing.T) {
+	for _, isDown := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			e := &Executor{config: Config{Queue: silentQueue{isDown: isDown}}}
+			isStale, err := e.retryQueueWait(t.Context(), &session{Settings: settings.Default()}, "table", func(context.Context) error {
+				return &insertqueue.UnknownBacklogError{Shard: 2, Cause: context.DeadlineExceeded}
+			})
+			if isStale != isDown || errcode.Is(err, errcode.AllReplicasAreStale) == isDown {
+				t.Errorf("isDown %t: isStale %t and error %v", isDown, isStale, err)
+			}
+		})
 	}
 }
