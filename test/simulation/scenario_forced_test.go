@@ -480,7 +480,13 @@ func runReplicaRejoinsIdleGroup(s *script, r1, r2, r3 *node) {
 	s.wipeRegistry("")
 	s.assumeLost(r3, r2, r1)
 	s.waitForSync(r3, r2)
+	// r1 applies the loss before its journal is durable, so the entry with the end of its salvage does not show that it has rejoined.
+	journalSyncs := s.holdSteps(journalSyncStep, r1)
 	r1.start()
+	s.waitFor("the log has the end of every salvage", func() bool {
+		return r3.machine.Manifest().GetSalvageProgress().Finished == manifest.AllReplicas
+	})
+	journalSyncs.release()
 	s.waitForSync(r3, r2, r1)
 	s.runFor(time.Second)
 	state := r3.machine.Manifest()

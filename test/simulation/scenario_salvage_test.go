@@ -264,13 +264,22 @@ func runReplayOfTwoConflicts(s *script, r1, r2, r3 *node) {
 // A fork saves a retry at the index of the first attempt. A second fork returns to the first branch, without its files.
 func runAbandonedRetryBesideLostSource(s *script, r1, r2, r3 *node) {
 	r3.crash()
-	s.saveNew("3")
-	s.saveNew("3")
-	repeated := s.saveNew("3") // The fork uses the two indexes before it for its epoch start and its confirmation.
+	for range 5 { // The fork needs some of these indexes for its epoch start, its confirmation and its salvage progress.
+		s.saveNew("3")
+	}
+	repeated := s.saveNew("3")
+	attemptIndex := r1.machine.GetStatus().LastIndex
 	s.mergeParts()
 	s.waitForMerges(r1, r2)
 	s.forkAt(r3, r2, r1)
+	s.waitForSync(r3, r2)
+	for r3.machine.GetStatus().LastIndex < attemptIndex-1 {
+		s.saveNew("1")
+	}
 	s.save(repeated)
+	if retryIndex := r3.machine.GetStatus().LastIndex; retryIndex != attemptIndex {
+		s.fail("the retry has index %d, expected index %d of the first attempt", retryIndex, attemptIndex)
+	}
 	s.waitForMerges(r3, r2)
 	destroyRows(repeated.getKey(0, 0), r1)
 	s.forkAt(r1, r2, r3)

@@ -484,12 +484,16 @@ func runStatementIsAbandoned(s script) {
 	s.advanceClock(statementTime)
 	author, isolated := s.nodes[0], s.listReplicas(3)
 	author.process.startStatement(createKind, firstTable, statementTime)
-	for len(isolated[0].disk.tables) == 0 {
+	// The partition begins when the first replica has the table: the other two can start the group without it.
+	for !slices.ContainsFunc(isolated, func(n *simulatedNode) bool { return len(n.disk.tables) > 0 }) {
 		s.advanceClock(time.Microsecond)
 	}
 	s.cutOffFromNodes(outageTime, isolated...)
 	author.process.startStatement(dropPartitionKind, firstTable, 2*outageTime)
 	s.advanceClock(statementTime)
+	if state := author.process.catalog.GetState(); state.FindTableByUUID(state.ListStoredTables()[0].UUID).IsStarted(3) {
+		s.fail("the catalog of %s records the start of shard 3, expected a partition before that start", author.Name)
+	}
 	s.restore(isolated[0], shard.RestoreOptions{AbandonDDL: true})
 	s.advanceClock(outageTime)
 	s.restore(author, shard.RestoreOptions{AbandonDDL: true})
