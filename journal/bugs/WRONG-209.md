@@ -7,9 +7,19 @@
 **Fix.** Until the window has passed, an insert also hashes the values that the earlier types would have given it, and looks them up. A match gets code 117. It is no duplicate,
 because `0.1` and `0.100000001` can be distinct inserts with the same `Float32`. A refusal of every insert with such a value was rejected: it would stop ordinary traffic for an hour.
 
-**Cost.** For one window after such a change, an insert without a token is hashed once more for each of those statements, and makes one more lookup. It was not measured. A wider integer costs nothing.
+**Cost.** For one window after such a change, an insert without a token is hashed once more, and makes one more lookup. It was not measured. A wider integer costs nothing.
 
 **Left**, by reading. Text is rounded twice here, to `Float64` and then to `Float32`, which differs from one rounding for about one value in 2^29. Salvage and backups do not make this lookup.
-A retry across both this change and the drop of a varying default is not found.
 
 **Test.** `TestRetryWithOtherValuesAfterModifyColumnIsRefused` fails in all nine cases without the fix. The first version missed the three with a cut fraction.
+
+## The first fix refused new inserts
+
+An independent test found that two distinct inserts which both follow the change refused each other: `10:00:00.000`, and then `10:00:00.250`. Values are hashed in the oldest type that holds them,
+so the lookup matched later records too. It now has `Block.BeforeFenceVersion`, and the leader keeps only the records up to the insert count of that fence, and replayed ones.
+
+A shard stores the count of its last fence only. After a later fence the lookup is therefore not made, and the retry is doubled as in v0.4. The same holds before cluster format version 5, because a leader of v0.4 ignores the key.
+Using the later fence was rejected: it refuses new inserts for those between the two changes. A table version in each record would be exact, but changes the index and the part files, and was not tried.
+By reading, a partial retry with `ExtendsFence` moves the count, so the inserts before it can still cause this refusal.
+
+`TestInsertsAfterModifyColumnDoNotRefuseEachOther` fails without this. `TestExpectedFailureRetryWithOtherValuesIsDoubledAfterSecondAlter` shows what is open.

@@ -2,6 +2,7 @@ package ingest_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
@@ -45,6 +46,38 @@ func TestRetryWithOtherValuesAfterModifyColumnIsRefused(t *testing.T) {
 			checkDuplicates(t, node, makeInserts(c.retry, 5))
 		})
 	}
+}
+
+func TestInsertsAfterModifyColumnDoNotRefuseEachOther(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	for _, c := range []struct{ earlierType, currentType, exact, rounded string }{
+		{"DateTime", "DateTime64(3)", "'2024-01-01 10:00:00.000'", "'2024-01-01 10:00:00.250'"},
+		{"Decimal(9, 1)", "Decimal(18, 3)", "1.2", "1.25"},
+		{"Float32", "Float64", "16777216", "16777217"},
+		{"Array(UInt8)", "Array(Nullable(UInt8))", "[0]", "[NULL]"},
+	} {
+		makeInsert := func(id int, value string) []client.Request {
+			return []client.Request{{Query: fmt.Sprintf("INSERT INTO t (id, x) VALUES (%d, %s)", id, value)}}
+		}
+		replaceTable(t, node, "(id UInt8, x "+c.earlierType+", y Float32) ORDER BY id")
+		checkNewInserts(t, node, makeInsert(0, c.exact))
+		node.Query(t, "ALTER TABLE t MODIFY COLUMN x "+c.currentType)
+		checkNewInserts(t, node, slices.Concat(makeInsert(1, c.exact), makeInsert(1, c.rounded), makeInsert(2, c.exact)))
+		checkRefusal(t, node, makeInsert(0, c.rounded)[0], errcode.IncorrectData, "MODIFY COLUMN")
+		node.Query(t, "ALTER TABLE t MODIFY COLUMN y Float64") // The next fence separates two inserts that both follow the change of x.
+		checkNewInserts(t, node, makeInsert(2, c.rounded))
+		checkRowCount(t, node, c.currentType, 5)
+	}
+}
+
+func TestExpectedFailureRetryWithOtherValuesIsDoubledAfterSecondAlter(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	replaceTable(t, node, "(id UInt8, x Float32) ORDER BY id")
+	runStatements(t, node, "INSERT INTO t (id, x) FORMAT CSV\n1,0.1", "ALTER TABLE t MODIFY COLUMN x Float64", "ALTER TABLE t ADD COLUMN y UInt8",
+		"INSERT INTO t (id, x) VALUES (1, 0.1)")
+	checkRowCount(t, node, "one insert and its retry", 2)
 }
 
 // The third insert has the bytes of a retry of the first, and can arrive at the same time.

@@ -86,6 +86,9 @@ type Block struct {
 	TokenID schema.BlockID `cbor:"30,keyasint,omitzero"`
 	// IsTokenLookup says that the block finds only attempts with its own insert_fallback_token, so it is no new, equal insert.
 	IsTokenLookup bool `cbor:"110,keyasint,omitempty"`
+	// BeforeFenceVersion, if not 0, limits a lookup to the inserts from before the fence of that table version. A shard knows only
+	// the clock of its last fence, so the lookup finds nothing after a later one. It needs cluster format version 5.
+	BeforeFenceVersion uint64 `cbor:"126,keyasint,omitempty"`
 	// IsFromFile marks a batch of a stream that a salvage or a backup offers. SourcePosition is that of such a file, or zero.
 	IsFromFile     bool     `cbor:"70,keyasint,omitempty"`
 	SourcePosition Position `cbor:"71,keyasint,omitzero"`

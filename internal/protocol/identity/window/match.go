@@ -17,6 +17,7 @@ import (
 // MatchInsert selects the records of the insert of block among those of all equal inserts. See identity.DecideAt.
 func MatchInsert(state *manifest.Manifest, now manifest.InsertClock, block manifest.Block, indexed, pending []manifest.BlockWrite) manifest.Match {
 	indexed, pending = selectTokenWrites(block, indexed, pending)
+	indexed, pending = selectWritesBeforeFence(state, block, indexed), selectWritesBeforeFence(state, block, pending)
 	writes := listCandidates(state, now, block, indexed, pending)
 	if mayHaveUnknownRetry(state, block, indexed, writes) {
 		block.OriginRule = manifest.RefuseUnknownRetry
@@ -66,6 +67,17 @@ func MatchInsert(state *manifest.Manifest, now manifest.InsertClock, block manif
 		return isReplay && write.Generation != block.Generation || !block.Window.Includes(write.Clock, now)
 	})
 	return match
+}
+
+// selectWritesBeforeFence returns the records that block.BeforeFenceVersion selects. A replay can have rows of any earlier time.
+func selectWritesBeforeFence(state *manifest.Manifest, block manifest.Block, writes []manifest.BlockWrite) []manifest.BlockWrite {
+	if block.BeforeFenceVersion == 0 {
+		return writes
+	}
+	return slices.DeleteFunc(slices.Clone(writes), func(write manifest.BlockWrite) bool {
+		followsFence := write.Position.Index > state.Index() || write.Clock.Count > state.FenceCount
+		return block.BeforeFenceVersion != state.FenceVersion || followsFence && !write.IsReplayed
+	})
 }
 
 // listCandidates returns the records that have rows, each with the latest clock at which a client can have sent those.

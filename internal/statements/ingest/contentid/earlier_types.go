@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/format"
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -15,28 +16,25 @@ var errEqualEarlierValues = errcode.New(errcode.IncorrectData, "the deduplicatio
 	"MODIFY COLUMN; a retry is saved already, and a new insert needs an insert_deduplication_token")
 
 // earlierTypes hashes the values that the input would have had before a MODIFY COLUMN: rounded, or with a default for NULL.
-// An insert with those values can be an earlier attempt or a distinct insert, so a match is refused.
+// An insert from before that statement with those values can be an earlier attempt or a distinct insert, so a match is refused.
 type earlierTypes struct {
 	tableVersion uint64 // The last one before that statement.
 	hasher       *insertid.Hasher
 	isRefused    bool // Those types cannot have saved the input.
 }
 
-// prepareEarlierTypes skips each change from before which no shard has an insert within its window.
+// prepareEarlierTypes covers a MODIFY COLUMN that is the last fence of the table. Only for that fence can a shard tell the earlier
+// inserts from the later ones, which have the same hashes if the earlier types hold their values.
 func (c *Identifier) prepareEarlierTypes() {
 	table := c.input.Table
-	if !table.Deduplication.HasRedefinedColumns || c.hasPassedFenceInShards() {
+	if !table.Deduplication.HasRedefinedColumns || c.service.config.FormatVersion.Get() < clusterformat.Version5 || c.hasPassedFenceInShards() {
 		return
-	}
-	var passedVersion uint64
-	if catalog := c.service.config.Catalog; catalog != nil {
-		passedVersion = catalog.GetPassedFenceVersion(table.UUID)
 	}
 	for index := range table.Columns {
 		for _, earlier := range table.Columns[index].EarlierTypes {
-			isPrepared := slices.ContainsFunc(c.earlierTypes, func(other *earlierTypes) bool { return other.tableVersion == earlier.EndVersion-1 })
-			if earlier.EndVersion > passedVersion && !isPrepared && canChangeValues(earlier.Type, table.Columns[index].Type) {
-				c.earlierTypes = append(c.earlierTypes, &earlierTypes{tableVersion: earlier.EndVersion - 1, hasher: insertid.NewHasher(c.input, c.service.GetDigestKey())})
+			if earlier.EndVersion == table.FenceVersion && canChangeValues(earlier.Type, table.Columns[index].Type) {
+				c.earlierTypes = &earlierTypes{tableVersion: earlier.EndVersion - 1, hasher: insertid.NewHasher(c.input, c.service.GetDigestKey())}
+				return
 			}
 		}
 	}
@@ -49,35 +47,37 @@ func canChangeValues(earlier, current *column.Type) bool {
 
 // hashEarlierTypes fails only for a lack of memory.
 func (c *Identifier) hashEarlierTypes(batch *format.Batch, supplied insertid.SuppliedColumns) error {
-	for _, earlier := range c.earlierTypes {
-		converted := &format.Batch{Fields: batch.Fields, Block: batch.Block, Missing: make([][]uint8, len(batch.Fields))}
-		copy(converted.Missing, batch.Missing)
-		vectors := slices.Clone(supplied.Vectors)
-		for fieldIndex, field := range batch.Fields {
-			index, isColumn := c.input.ColumnIndexes[field.Name]
-			if !isColumn || earlier.isRefused {
-				continue
-			}
-			target := &c.input.Table.Columns[index]
-			earlierType := target.GetTypeAt(earlier.tableVersion)
-			if !canChangeValues(earlierType, target.Type) {
-				continue
-			}
-			if err := c.host.Reserve(2 * column.MeasureExpanded(vectors[index])); err != nil {
-				return err
-			}
-			if nullable, isNullable := vectors[index].(*column.Nullable); isNullable && !earlierType.Nullable {
-				converted.Missing[fieldIndex] = slices.Clone(nullable.Nulls)
-				for row, isMissing := range insertid.GetMissing(batch, fieldIndex) {
-					converted.Missing[fieldIndex][row] |= isMissing
-				}
-			}
-			vectors[index] = convertThroughType(vectors[index], target.Type, earlierType)
-			earlier.isRefused = vectors[index] == nil
+	earlier := c.earlierTypes
+	if earlier == nil {
+		return nil
+	}
+	converted := &format.Batch{Fields: batch.Fields, Block: batch.Block, Missing: make([][]uint8, len(batch.Fields))}
+	copy(converted.Missing, batch.Missing)
+	vectors := slices.Clone(supplied.Vectors)
+	for fieldIndex, field := range batch.Fields {
+		index, isColumn := c.input.ColumnIndexes[field.Name]
+		if !isColumn || earlier.isRefused {
+			continue
 		}
-		if !earlier.isRefused {
-			earlier.hasher.AddBatch(converted, insertid.SuppliedColumns{Vectors: vectors})
+		target := &c.input.Table.Columns[index]
+		earlierType := target.GetTypeAt(earlier.tableVersion)
+		if !canChangeValues(earlierType, target.Type) {
+			continue
 		}
+		if err := c.host.Reserve(2 * column.MeasureExpanded(vectors[index])); err != nil {
+			return err
+		}
+		if nullable, isNullable := vectors[index].(*column.Nullable); isNullable && !earlierType.Nullable {
+			converted.Missing[fieldIndex] = slices.Clone(nullable.Nulls)
+			for row, isMissing := range insertid.GetMissing(batch, fieldIndex) {
+				converted.Missing[fieldIndex][row] |= isMissing
+			}
+		}
+		vectors[index] = convertThroughType(vectors[index], target.Type, earlierType)
+		earlier.isRefused = vectors[index] == nil
+	}
+	if !earlier.isRefused {
+		earlier.hasher.AddBatch(converted, insertid.SuppliedColumns{Vectors: vectors})
 	}
 	return nil
 }
@@ -104,15 +104,14 @@ func hasFraction(t *column.Type) bool {
 
 // addEarlierTypeLookups follows the computation of c.identity in scope.
 func (c *Identifier) addEarlierTypeLookups(scope insertScope) {
-	for _, earlier := range c.earlierTypes {
-		if earlier.isRefused {
-			continue
-		}
-		content := scope.apply(c.makeContentIdentity(earlier.hasher, &c.defaults, c.getSkippedValues()))
-		if content.BlockID != c.identity.BlockID {
-			content.Keys.InputDigest, content.AliasID = earlier.hasher.ComputeKeyedDigest(content.Keys.ValueDigest), schema.BlockID{}
-			content.Refusal = errEqualEarlierValues
-			c.candidates = append(c.candidates, newLookup(ambiguousLookup, content))
-		}
+	earlier := c.earlierTypes
+	if earlier == nil || earlier.isRefused {
+		return
+	}
+	content := scope.apply(c.makeContentIdentity(earlier.hasher, &c.defaults, c.getSkippedValues()))
+	if content.BlockID != c.identity.BlockID {
+		content.Keys.InputDigest, content.AliasID = earlier.hasher.ComputeKeyedDigest(content.Keys.ValueDigest), schema.BlockID{}
+		content.Refusal, content.BeforeFenceVersion = errEqualEarlierValues, earlier.tableVersion+1
+		c.candidates = append(c.candidates, newLookup(ambiguousLookup, content))
 	}
 }

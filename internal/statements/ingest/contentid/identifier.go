@@ -57,7 +57,7 @@ type Identifier struct {
 	rowCount        uint64
 	defaults        defaultsHasher
 	earlierDefaults []*earlierDefaults
-	earlierTypes    []*earlierTypes
+	earlierTypes    *earlierTypes       // Nil if no such lookup is made.
 	skippedValues   hash.Hash           // Of the results of format.ReaderOptions.RecordSkippedValues. Nil while there is none.
 	skippedColumns  skippedColumnHasher // Replaces skippedValues for binary input.
 
@@ -84,8 +84,8 @@ func (s *Service) NewIdentifier(input *insertid.Input, hasher *insertid.Hasher, 
 // Release ends the use of c.
 func (c *Identifier) Release() {
 	c.defaults.release()
-	for _, earlier := range c.earlierTypes {
-		earlier.hasher.Release()
+	if c.earlierTypes != nil {
+		c.earlierTypes.hasher.Release()
 	}
 }
 

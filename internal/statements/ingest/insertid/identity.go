@@ -37,6 +37,8 @@ type Identity struct {
 	FollowsStart    bool
 	// PrecedesFence says that only an insert from before the shard's fence can have this identity. See window.IsFenceInWindow.
 	PrecedesFence bool
+	// BeforeFenceVersion is that of manifest.Block.
+	BeforeFenceVersion uint64
 	// IsDerived says that the hashes are those of an insert into a Null table, and the rows those of a view.
 	IsDerived bool
 	// Refusal, if not nil, marks an identity whose rows can belong to this insert or to another. It is the outcome if the shard
@@ -79,7 +81,8 @@ func (r *Request) GetBlock() shard.Block {
 		ContentHash: cmp.Or(schema.ContentHash(r.AliasID), r.ContentHash), HasAlias: r.AliasID != schema.BlockID{}, Generation: r.Generation,
 		PartitionCount: uint32(len(r.PartitionIDs)), PartitionSetHash: cmp.Or(r.AssignmentHash, manifest.HashPartitionSet(r.PartitionIDs)),
 		HasAssignmentHash: r.AssignmentHash != 0, Keys: r.Keys, Stream: r.Stream,
-	}, StatementID: r.StatementID, TokenID: r.TokenID, IsTokenLookup: r.IsTokenLookup, SourceEndOffset: r.SourceEndOffset, FollowsStart: r.FollowsStart}
+	}, StatementID: r.StatementID, TokenID: r.TokenID, IsTokenLookup: r.IsTokenLookup, SourceEndOffset: r.SourceEndOffset, FollowsStart: r.FollowsStart,
+		BeforeFenceVersion: r.BeforeFenceVersion}
 }
 
 // HasOutdatedLookups takes the shard.Selection.SalvageLookupTicket of the shard of r.
