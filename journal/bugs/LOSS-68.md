@@ -20,12 +20,12 @@ ends the attempt, and each record makes the entry the newest (`TestReadErrorReco
 
 **Cost.** A program that reuses the token of a failed batch for such a smaller batch gets code 117, and needs a new token.
 
-**Limit.** The second `Send` still succeeds without a token, or if the node had received no more rows than the repeat has.
+**Limit.** The second `Send` still succeeds without a token, or if the node had received no more rows than the repeat has, and both begin with the same row.
 `WithCloseOnFlush()` still loses the rows of a failed `Flush`.
 
 ## Other nodes
 
-From cluster format version 5, the three replicas of a shard that the batch's key selects hold its counts in memory. A node sends them before it reports a failure, and 20 ms after a block that no other follows.
+From cluster format version 5, the three replicas of a shard that the batch's key selects hold its counts in memory. A node sends them before it reports a failure, and 20 ms after a block, unless the data has ended by then.
 Each batch reads them from two replicas while its rows arrive. The shard's log was not used, because its outage is the usual reason for the failure. A message to every node was rejected on paper:
 under overload, each refused batch would call the whole cluster.
 
@@ -33,6 +33,15 @@ under overload, each refused batch would call the whole cluster.
 **Left.** The first node can die, or the second `Send` can start, before the counts are sent. Two of the three replicas can restart or be unreachable, and 1,024 later batches evict the entry.
 
 `TestRepeatedSendIsRefusedByOtherNode` and `TestRemainderIsRefusedAfterCrashOfFirstNode` fail without it.
+
+An independent test then lost rows in two ways, with a crash 2 s after the first `Flush`:
+
+- Each block restarted the timer, so a loader that flushed every 2 ms never shared its counts: 50 of 100,050 rows. The timer now runs on, and sends the latest counts.
+- A remainder was not smaller than the flushed part: 100 of 200 rows. The counts now have a hash of the first row, and one block with another first row is refused after an interrupted attempt.
+  A hash of the first block would not match a full retry in one block. Maps are left out, because Go orders their entries at random, and attempts with other fields are not compared.
+
+**Cost.** A batch that keeps sending blocks makes those calls every 20 ms. After a cut or an abort, a retry in one block with another first row gets code 117 until the entry is evicted, also in a stream.
+`TestLargeRemainderIsRefusedAfterCrashDuringFrequentFlushes` fails without the fix. `TestExpectedFailureRemainderWithEqualFirstRowIsSaved` shows what is open.
 
 ## Why the server cannot close it
 

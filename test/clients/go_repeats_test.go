@@ -190,6 +190,17 @@ func TestRepeatedSendIsRefusedByOtherNode(t *testing.T) {
 	expectSum(t, nodes[0], 4*len(batches))
 }
 
+// waitForRecordedFlush returns once node refuses an empty batch, which stores nothing, with the token of ctx.
+func waitForRecordedFlush(ctx context.Context, t *testing.T, node *clustertest.Node) {
+	t.Helper()
+	clustertest.WaitUntil(t, "the Flush is recorded", func() error {
+		if err := prepareFlushedBatch(ctx, t, node, nil).Send(); err == nil {
+			return errors.New("an empty batch with the token is accepted")
+		}
+		return nil
+	})
+}
+
 func TestRemainderIsRefusedAfterCrashOfFirstNode(t *testing.T) {
 	t.Parallel()
 	nodes, ctx := clustertest.Start(t, localcluster.Options{}).Nodes, withToken(t.Context(), 0)
@@ -197,14 +208,49 @@ func TestRemainderIsRefusedAfterCrashOfFirstNode(t *testing.T) {
 		createWritableTable(t, node, "MergeTree")
 	}
 	prepareFlushedBatch(ctx, t, nodes[0], []int{3, 1})
-	clustertest.WaitUntil(t, "the first node has shared the Flush", func() error { // An empty batch stores nothing.
-		if err := prepareFlushedBatch(ctx, t, nodes[1], nil).Send(); err == nil {
-			return errors.New("an empty batch with the token is accepted")
-		}
-		return nil
-	})
+	waitForRecordedFlush(ctx, t, nodes[1])
 	nodes[0].Kill()
 	expectCode(t, prepareFlushedBatch(ctx, t, nodes[2], []int{1}).Send(), errcode.IncorrectData)
+}
+
+// The remainder has at least as many rows as the interrupted attempt, which never pauses between its blocks.
+func TestLargeRemainderIsRefusedAfterCrashDuringFrequentFlushes(t *testing.T) {
+	t.Parallel()
+	nodes, ctx := clustertest.Start(t, localcluster.Options{}).Nodes, withToken(t.Context(), 0)
+	for _, node := range nodes {
+		createWritableTable(t, node, "MergeTree")
+	}
+	batch, flushedCount := prepareFlushedBatch(ctx, t, nodes[0], []int{1}), make(chan int)
+	go func() {
+		rowCount := 1
+		for ; batch.Flush() == nil && batch.Append(uint8(1)) == nil; rowCount++ {
+			time.Sleep(100 * time.Microsecond)
+		}
+		flushedCount <- rowCount
+	}()
+	waitForRecordedFlush(ctx, t, nodes[1])
+	nodes[0].Kill()
+	rowCount := <-flushedCount
+	for _, node := range []*clustertest.Node{nodes[1], nodes[1], nodes[2]} {
+		remainder := prepareFlushedBatch(ctx, t, node, nil)
+		for range rowCount {
+			require.NoError(t, remainder.Append(uint8(2)))
+		}
+		expectCode(t, remainder.Send(), errcode.IncorrectData)
+	}
+	clustertest.WaitUntil(t, "the whole batch is saved", func() error { return prepareFlushedBatch(ctx, t, nodes[1], []int{rowCount}).Send() })
+	expectSum(t, nodes[1], rowCount)
+}
+
+// The remainder is also a whole batch of which the first node has received every row.
+func TestExpectedFailureRemainderWithEqualFirstRowIsSaved(t *testing.T) {
+	t.Parallel()
+	nodes, ctx := clustertest.Start(t, localcluster.Options{}).Nodes, withToken(t.Context(), 0)
+	createWritableTable(t, nodes[0], "MergeTree")
+	prepareFlushedBatch(ctx, t, nodes[0], []int{2, 2})
+	waitForRecordedFlush(ctx, t, nodes[0])
+	require.NoError(t, prepareFlushedBatch(ctx, t, nodes[0], []int{2}).Send())
+	expectSum(t, nodes[0], 2)
 }
 
 // Without a token, the second Send is the request of a program whose batch has one row.

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
@@ -25,6 +28,30 @@ func makeBatchKey(userName, tableUUID, token string) batchKey {
 type batchCounts struct {
 	BlockCount, RowCount, LastBlockRowCount int
 	IsComplete                              bool // The block that ends the data has arrived.
+	// FirstRowHash covers the values of the first row, and is comparable between attempts with equal FieldsHash.
+	FieldsHash, FirstRowHash uint64
+}
+
+// hashFirstRow precedes addBlock. It omits maps, whose entries can have another order in each attempt.
+func (c *batchCounts) hashFirstRow(fields []column.Field, block *column.Block) {
+	if c.RowCount > 0 || block.RowCount == 0 {
+		return
+	}
+	for index, field := range fields { // The sums do not depend on the order of the fields.
+		fieldHash := xxh3.HashString(field.Name + " " + field.Type.String())
+		if c.FieldsHash += fieldHash; !containsMap(field.Type) {
+			c.FirstRowHash += xxh3.HashSeed(column.AppendSerialized(nil, block.Vectors[index], 0), fieldHash)
+		}
+	}
+}
+
+func containsMap(t *column.Type) bool {
+	return t.Kind == column.KindMap || slices.ContainsFunc(t.Elements, containsMap)
+}
+
+// lacksFirstRowOf reports whether the only block of c can be one that has followed the interrupted attempt earlier.
+func (c *batchCounts) lacksFirstRowOf(earlier batchCounts) bool {
+	return c.BlockCount == 1 && earlier.RowCount > 0 && !earlier.IsComplete && c.FieldsHash == earlier.FieldsHash && c.FirstRowHash != earlier.FirstRowHash
 }
 
 func (c *batchCounts) addBlock(rowCount int) {
@@ -44,6 +71,10 @@ func (c *batchCounts) checkRemainder(earlier batchCounts) error {
 		return errcode.New(errcode.IncorrectData, "the batch has %d rows, but an earlier attempt with its insert_deduplication_token or stream offsets had %d; "+
 			"a repeated Send of clickhouse-go omits the flushed rows, so prepare a new batch with all rows and the same settings",
 			c.RowCount, earlier.RowCount)
+	}
+	if c.IsComplete && c.lacksFirstRowOf(earlier) {
+		return errcode.New(errcode.IncorrectData, "the batch has another first row than an interrupted attempt with its insert_deduplication_token or stream offsets; "+
+			"a repeated Send of clickhouse-go omits the flushed rows, so prepare a new batch with all rows in their order, or give other rows a new token")
 	}
 	return nil
 }
@@ -68,7 +99,8 @@ func (l *batchList) addAttempt(key batchKey, counts batchCounts) error {
 		if err := counts.checkRemainder(*earlier); err != nil {
 			return err
 		}
-		if counts.RowCount > earlier.RowCount || counts.RowCount == earlier.RowCount && !earlier.IsComplete {
+		isLarger := counts.RowCount > earlier.RowCount || counts.RowCount == earlier.RowCount && !earlier.IsComplete
+		if isLarger && !counts.lacksFirstRowOf(*earlier) {
 			*earlier = counts
 		}
 		batch := l.batches[index]

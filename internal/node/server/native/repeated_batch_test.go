@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
@@ -32,6 +33,33 @@ func TestBatchListRefusesOnlyRemainders(t *testing.T) {
 		require.NoError(t, list.addAttempt(makeBatchKey("user", "table", "token"), c.first))
 		require.NoError(t, list.addAttempt(makeBatchKey("user", "other table", "token"), c.second))
 		if err := list.addAttempt(makeBatchKey("user", "table", "token"), c.second); (err != nil) != c.expectsError {
+			t.Errorf("%s: error %v, but expectsError is %t", name, err, c.expectsError)
+		}
+	}
+}
+
+func TestFirstRowIsComparedOnlyForEqualFields(t *testing.T) {
+	hashRow := func(isComplete bool, typeName string, vector column.Vector) batchCounts {
+		fieldType, err := column.ParseType(typeName)
+		require.NoError(t, err)
+		counts := batchCounts{IsComplete: isComplete}
+		counts.hashFirstRow([]column.Field{{Name: "x", Type: fieldType}}, &column.Block{RowCount: 1, Vectors: []column.Vector{vector}})
+		counts.addBlock(1)
+		return counts
+	}
+	makeMap := func(keys ...uint8) column.Vector {
+		return &column.Array{Offsets: []uint32{0, 2}, Elements: &column.Tuple{Fields: []column.Vector{column.NewFixed(keys...), column.NewFixed(keys...)}}}
+	}
+	earlier := hashRow(false, "UInt8", column.NewFixed[uint8](1))
+	for name, c := range map[string]struct {
+		first, second batchCounts
+		expectsError  bool
+	}{
+		"other value":     {earlier, hashRow(true, "UInt8", column.NewFixed[uint8](2)), true},
+		"wider type":      {earlier, hashRow(true, "UInt16", column.NewFixed[uint16](1)), false},
+		"other map order": {hashRow(false, "Map(UInt8, UInt8)", makeMap(1, 2)), hashRow(true, "Map(UInt8, UInt8)", makeMap(2, 1)), false},
+	} {
+		if err := c.second.checkRemainder(c.first); (err != nil) != c.expectsError {
 			t.Errorf("%s: error %v, but expectsError is %t", name, err, c.expectsError)
 		}
 	}

@@ -49,8 +49,10 @@ type sharedBatch struct {
 	readDone chan struct{}
 	earlier  batchCounts // Of the largest earlier attempt. It is set before readDone is closed.
 
-	flushTimer *time.Timer
-	isRecorded atomic.Bool
+	// flushTimer runs while unsentCounts is not nil. Later blocks do not restart it, so frequent ones cannot postpone it.
+	flushTimer   *time.Timer
+	unsentCounts atomic.Pointer[batchCounts]
+	isRecorded   atomic.Bool
 }
 
 // startSharedBatch reads the earlier attempts while the client sends its rows. It returns nil before cluster format version 5.
@@ -105,10 +107,13 @@ func (b *sharedBatch) checkCounts(counts batchCounts) error {
 	if b == nil {
 		return nil
 	}
-	b.stopFlushTimer()
 	if !counts.IsComplete {
-		b.flushTimer = time.AfterFunc(flushDelay, func() { b.recordCounts(counts) })
-	} else if counts.BlockCount <= 1 {
+		if b.unsentCounts.Swap(&counts) == nil {
+			b.flushTimer = time.AfterFunc(flushDelay, func() { b.recordCounts(*b.unsentCounts.Swap(nil)) })
+		}
+		return nil
+	}
+	if b.stopFlushTimer(); counts.BlockCount <= 1 {
 		<-b.readDone
 		return counts.checkRemainder(b.earlier)
 	}
@@ -116,13 +121,17 @@ func (b *sharedBatch) checkCounts(counts batchCounts) error {
 }
 
 func (b *sharedBatch) stopFlushTimer() {
-	if b.flushTimer != nil {
-		b.flushTimer.Stop()
+	if b.flushTimer != nil && b.flushTimer.Stop() {
+		b.unsentCounts.Store(nil)
 	}
 }
 
+// recordCounts omits a remainder, which would hide the earlier attempt if a replica lacks that.
 func (b *sharedBatch) recordCounts(counts batchCounts) {
-	if counts.RowCount > 0 {
+	if counts.RowCount == 0 {
+		return
+	}
+	if <-b.readDone; !counts.lacksFirstRowOf(b.earlier) {
 		b.isRecorded.Store(true)
 		b.callReplicas(&sharedBatchRequest{Key: b.key, Counts: counts})
 	}

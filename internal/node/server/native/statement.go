@@ -366,6 +366,9 @@ func (s *statement) readBlocks(acknowledger *blockAcknowledger, consume func([]c
 			continue
 		}
 		s.receivedBlockCount++
+		if s.batchKey != nil {
+			s.batchCounts.hashFirstRow(fields, block)
+		}
 		s.batchCounts.addBlock(block.RowCount)
 		_ = s.recordBatchCounts() // Only a complete attempt is refused.
 		consume(fields, block)
