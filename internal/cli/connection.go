@@ -85,19 +85,35 @@ func (f *connectionFlags) loadOptions() (options client.Options, addresses []str
 
 // selectNode returns the options for the first selected node that answers a ping.
 func (f *connectionFlags) selectNode(ctx context.Context) (client.Options, error) {
+	return f.selectProbedNode(ctx, pingNode)
+}
+
+func pingNode(ctx context.Context, node *client.Client) error { return node.Ping(ctx) }
+
+// errUnsuitableNode marks a node that has answered a probe, but must not take the command.
+var errUnsuitableNode = errors.New("no node that answers can take the command")
+
+// selectProbedNode returns the options for the first selected node for which probe succeeds.
+func (f *connectionFlags) selectProbedNode(ctx context.Context, probe func(context.Context, *client.Client) error) (client.Options, error) {
 	options, addresses, err := f.loadOptions()
 	if err != nil {
 		return options, err
 	}
+	var refusal error
 	for _, options.Address = range addresses {
 		candidate := client.New(options)
-		pingCtx, cancel := context.WithTimeout(ctx, pingTimeout)
-		err = candidate.Ping(pingCtx)
+		probeCtx, cancel := context.WithTimeout(ctx, pingTimeout)
+		err = probe(probeCtx, candidate)
 		cancel()
 		candidate.Close()
 		if err == nil || ctx.Err() != nil {
 			return options, err
+		} else if errors.Is(err, errUnsuitableNode) {
+			refusal = err
 		}
+	}
+	if refusal != nil {
+		return options, refusal
 	}
 	return options, fmt.Errorf("no node answers (%d tried; --address or --config selects others): %w", len(addresses), err)
 }

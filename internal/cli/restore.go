@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -31,7 +32,11 @@ func newRestoreCommand() *cobra.Command {
 			"3 a shard could not be restored, parts are missing, or unproven rows wait for a decision.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			options, err := connection.selectNode(command.Context())
+			probe := pingNode
+			if request.AssumeLost != nil || request.KeepHistory != "" || request.FromParts {
+				probe = probeForForcedRestore
+			}
+			options, err := connection.selectProbedNode(command.Context(), probe)
 			if err != nil {
 				return err
 			}
@@ -79,6 +84,23 @@ func newRestoreCommand() *cobra.Command {
 	flags.StringVar(&request.KeepCatalog, "keep-catalog", "", "with --abandon-ddl, end a divergence of the catalog by keeping the copy of this node")
 	flags.BoolVar(&isJSON, "json", false, "print JSON")
 	return command
+}
+
+// probeForForcedRestore refuses a node of v0.3, which checks the release of no replica. It lacks admin.SalvagePath, whose GET a later release refuses.
+func probeForForcedRestore(ctx context.Context, node *client.Client) error {
+	if err := node.Ping(ctx); err != nil {
+		return err
+	}
+	response, err := node.Send(ctx, http.MethodGet, admin.SalvagePath, nil, nil)
+	switch {
+	case err == nil:
+		return response.Body.Close()
+	case errors.Is(err, client.ErrUnknownPath):
+		return fmt.Errorf("%w: %s runs v0.3, which would keep unproven rows without asking; restart it with this release, and repeat the command", errUnsuitableNode, node.Address())
+	case client.IsRetryable(err):
+		return err
+	}
+	return ctx.Err()
 }
 
 // announceAbandonedDDL prints what a dry run of request gives up.

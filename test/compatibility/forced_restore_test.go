@@ -23,14 +23,17 @@ func TestForcedRestoreIsRefusedBesideVersion3(t *testing.T) {
 		return string(output), err
 	}
 	nodes[0].Query(t, "CREATE TABLE t (id UInt8) ORDER BY id")
-	upgrade(nodes[0])
+	upgrade(nodes[1]) // The command has to skip the first node of the configuration.
 	nodes[2].Kill()
+	if output, err := restore("--assume-lost", nodes[2].Name, "--address", nodes[0].Name); err == nil || !strings.Contains(output, "runs v0.3") {
+		t.Errorf("error %v and output %q with the address of a node of v0.3, expected a refusal", err, output)
+	}
 	for _, flags := range [][]string{{"--assume-lost", nodes[2].Name}, {"--from-parts"}} {
-		if output, err := restore(flags...); err == nil || !strings.Contains(output, "restart "+nodes[1].Name+" with this release") {
-			t.Errorf("%q: error %v and output %q, expected a refusal that names %s", flags, err, output, nodes[1].Name)
+		if output, err := restore(flags...); err == nil || !strings.Contains(output, "restart "+nodes[0].Name+" with this release") {
+			t.Errorf("%q: error %v and output %q, expected a refusal that names %s", flags, err, output, nodes[0].Name)
 		}
 	}
-	upgrade(nodes[1])
+	upgrade(nodes[0])
 	if output, err := restore("--assume-lost", nodes[2].Name); err != nil {
 		t.Errorf("error %v and output %q after the upgrade of every running replica", err, output)
 	}
