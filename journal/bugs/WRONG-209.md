@@ -13,6 +13,9 @@ because `0.1` and `0.100000001` can be distinct inserts with the same `Float32`.
 
 **Test.** `TestRetryWithOtherValuesAfterModifyColumnIsRefused` fails in all nine cases without the fix. The first version missed the three with a cut fraction.
 
+An independent test found more values, for which a cast differs from the readers of text: a cut fraction before 1970, and the unset time `0001-01-01` in a `Date`, a `DateTime` or an array.
+`adjustTimes` now gives them the readers' values, and that test has a case for each.
+
 ## The first fix refused new inserts
 
 An independent test found that two distinct inserts which both follow the change refused each other: `10:00:00.000`, and then `10:00:00.250`. Values are hashed in the oldest type that holds them,

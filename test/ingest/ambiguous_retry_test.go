@@ -23,6 +23,10 @@ func TestRetryWithOtherValuesAfterModifyColumnIsRefused(t *testing.T) {
 		{"Array(UInt8)", "Array(Nullable(UInt8))", json + "[null]}", "VALUES (%d, [NULL])"},
 		{"DateTime", "DateTime64(3)", csv + "2024-01-01 10:00:00.5", json + `"2024-01-01 10:00:00.5"}`},
 		{"DateTime64(1)", "DateTime64(3)", csv + "2024-01-01 10:00:00.56", json + `"2024-01-01 10:00:00.56"}`},
+		{"DateTime64(1)", "DateTime64(3)", csv + "1960-01-01 10:00:00.56", json + `"1960-01-01 10:00:00.56"}`},
+		{"DateTime", "DateTime64(3)", csv + "0001-01-01T00:00:00Z", json + `"0001-01-01T00:00:00Z"}`},
+		{"Array(Nullable(DateTime('Asia/Tokyo')))", "Array(Nullable(DateTime64(3, 'Asia/Tokyo')))", json + `["0001-01-01 00:00:00",null]}`, "FORMAT TSV\n%d\t['0001-01-01 00:00:00',NULL]"},
+		{"Date", "Date32", csv + "0001-01-01", json + `"0001-01-01"}`},
 		{"Decimal(9, 1)", "Decimal(18, 3)", csv + "1.26", json + "1.26}"},
 		{"Float32", "Float64", "SELECT %d, 0.1 ORDER BY ALL", "SELECT %d, 0.1 ORDER BY ALL"},
 	} {

@@ -36,6 +36,11 @@ func (t timestamp) toTicks(zone *Zone, scale int) (int64, error) {
 // zeroTimeSeconds is 0001-01-01 00:00:00, which Go and .NET write for a time that is not set.
 const zeroTimeSeconds = -62135596800
 
+// CanBeUnsetTime reports whether unixSeconds is within a day of 0001-01-01 00:00:00, which covers that time in every zone.
+func CanBeUnsetTime(unixSeconds int64) bool {
+	return zeroTimeSeconds-secondsPerDay < unixSeconds && unixSeconds < zeroTimeSeconds+secondsPerDay
+}
+
 // endOfYear9999 is the first Unix time after the calendar.
 const endOfYear9999 = 253402300800
 

@@ -8,6 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
 )
@@ -84,6 +85,7 @@ func (c *Identifier) hashEarlierTypes(batch *format.Batch, supplied insertid.Sup
 
 // convertThroughType returns, in the type current, the values that the type earlier stores for vector, or nil if it refuses one.
 func convertThroughType(vector column.Vector, current, earlier *column.Type) column.Vector {
+	vector = adjustTimes(vector, current, earlier)
 	narrowed, err := cast.ConvertInsertedWithDefaults(vector, current, earlier)
 	if err != nil && hasFraction(earlier) {
 		narrowed, err = cast.ConvertTruncatedWithDefaults(vector, current, earlier)
@@ -95,6 +97,44 @@ func convertThroughType(vector column.Vector, current, earlier *column.Type) col
 		return widened
 	}
 	return nil
+}
+
+// adjustTimes returns vector with the times that the readers of text give the type earlier, where a cast differs from them:
+// they round a fraction down, also before 1970, and read the unset time as the least value of a Date or a DateTime.
+func adjustTimes(vector column.Vector, current, earlier *column.Type) column.Vector {
+	switch v := vector.(type) {
+	case *column.Nullable:
+		return &column.Nullable{Nulls: v.Nulls, Values: adjustTimes(v.Values, current.Base(), earlier.Base())}
+	case *column.Array:
+		return &column.Array{Offsets: v.Offsets, Elements: adjustTimes(v.Elements, current.ElementType(), earlier.ElementType())}
+	case *column.Tuple:
+		fields := slices.Clone(v.Fields)
+		for index := range fields {
+			fields[index] = adjustTimes(fields[index], current.Elements[index], earlier.Elements[index])
+		}
+		return &column.Tuple{Fields: fields}
+	case *column.Fixed[int32]:
+		if earlier.Kind == column.KindDate {
+			return column.NewFixed(column.MapSlice(v.Values, func(days int32) int32 {
+				if days == textvalue.MinDate32 {
+					return 0
+				}
+				return days
+			})...)
+		}
+	case *column.Fixed[int64]:
+		if current.Kind == column.KindDateTime64 {
+			step := cast.PowerOfTen(current.Scale - earlier.Scale)
+			return column.NewFixed(column.MapSlice(v.Values, func(ticks int64) int64 {
+				earlierTicks := cast.FloorDivide(ticks, step)
+				if earlier.Kind == column.KindDateTime && textvalue.CanBeUnsetTime(earlierTicks) {
+					return 0
+				}
+				return earlierTicks * step
+			})...)
+		}
+	}
+	return vector
 }
 
 // hasFraction reports whether t contains a type whose text can have more fractional digits than it stores.
