@@ -16,6 +16,9 @@ DDL records version 5 for one that is new or becomes a `Date32`, and `layout.New
 Existing columns keep 1970-01-01, also for new inserts. No hash changes, because an absent value is not hashed: `(id) VALUES (1)` still equals the JSON row `{"id":1}`, and the first of them decides the date.
 By reading, `ATTACH BACKUP` of a part that lacks the column, into a table that was created again, gives the date of the new table.
 
+An independent test found 1970-01-01 in an omitted or added array of a `Nested` structure. A new one now records version 5 too, and `ADD COLUMN` writes the date into its default, which needs no finalization.
+`TestAbsentDate32OfNestedIsMinimumDate` fails without that. Only the plain `Date32` member was compared with ClickHouse.
+
 `TestAbsentDate32IsMinimumDate` fails without it. `TestDate32OfPreviousReleaseKeepsItsValues` covers the upgrade.
 
 **Test.** `TestRollupStatements` fails without the fix.

@@ -33,6 +33,18 @@ func TestAbsentDate32IsMinimumDate(t *testing.T) {
 	}
 }
 
+func TestAbsentDate32OfNestedIsMinimumDate(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	runStatements(t, node, "CREATE TABLE t (id UInt8, n Nested(a UInt8, d Date32, p Tuple(i Int32, d Date32), u Nullable(Date32))) ORDER BY id",
+		"INSERT INTO t (id, `n.a`) VALUES (1, [1])", "ALTER TABLE t ADD COLUMN `n.e` Array(Date32)", "ALTER TABLE t ADD COLUMN `n.q` Array(Tuple(i Int32, d Date32))",
+		"INSERT INTO t (id, `n.a`) VALUES (2, [1])")
+	const expected = "['1900-01-01']\t[(0,'1900-01-01')]\t[NULL]\t['1900-01-01']\t[(0,'1900-01-01')]"
+	if actual := node.Query(t, "SELECT DISTINCT n.d, n.p, n.u, n.e, n.q FROM t"); actual != expected {
+		t.Errorf("%q, expected %q", actual, expected)
+	}
+}
+
 func TestDate32OfPreviousReleaseKeepsItsValues(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{Binary: clustertest.GetVersion4Binary(t)})

@@ -220,7 +220,7 @@ func (l *Layout) Complete(supplied []column.Vector, missing [][]uint8, rowCount 
 	for _, index := range l.defaultOrder {
 		var err error
 		if sibling := l.findSuppliedSibling(index, supplied); sibling != nil {
-			block.Vectors[index] = newSiblingDefaults(l.fields[index].Type, sibling)
+			block.Vectors[index] = newSiblingDefaults(&l.table.Columns[index], sibling)
 		} else if supplied[index] == nil {
 			block.Vectors[index], err = l.computeAbsentColumn(l.defaults, index, block, resources)
 		} else if missing != nil && slices.Contains(missing[index], 1) {

@@ -6,7 +6,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
-	"lodestone.example/lodestone.git/internal/sql/expr/graph"
 )
 
 // listNestedSiblings returns, by column index, the indexes of all arrays of its Nested structure. It is nil for a table without one.
@@ -41,10 +40,11 @@ func (l *Layout) findSuppliedSibling(index int, supplied []column.Vector) *colum
 	return nil
 }
 
-// newSiblingDefaults returns arrays of the type t with the sizes of sibling, and default elements.
-func newSiblingDefaults(t *column.Type, sibling *column.Array) column.Vector {
+// newSiblingDefaults returns arrays for the column c with the sizes of sibling. Their elements are those of NewAbsentValues.
+func newSiblingDefaults(c *schema.Column, sibling *column.Array) column.Vector {
 	offsets := column.MapSlice(sibling.Offsets, func(offset uint32) uint32 { return offset - sibling.Offsets[0] })
-	return &column.Array{Offsets: offsets, Elements: graph.NewDefaults(t.ElementType(), int(offsets[sibling.Len()]))}
+	element := &schema.Column{Type: c.Type.ElementType(), FunctionVersion: c.FunctionVersion}
+	return &column.Array{Offsets: offsets, Elements: NewAbsentValues(element, int(offsets[sibling.Len()]))}
 }
 
 // CheckNestedSizes fails if the arrays of a Nested structure have different sizes in a row of block, which is complete.

@@ -28,11 +28,16 @@ func (p *planner) recordFunctionVersions(table, previous *schema.Table, hasNewTT
 	for index, added := range table.Columns {
 		// modifyColumn gives a new default the current version.
 		old := previous.FindColumnByID(added.ID)
-		hasNewDate := version >= schema.FunctionVersion5 && added.Expression == "" && layout.HasDate32(added.Type) && (old == nil || !layout.HasDate32(old.Type))
+		hasNewDate := version >= schema.FunctionVersion5 && added.Expression == "" && hasAbsentDate32(&added) && (old == nil || !hasAbsentDate32(old))
 		if added.Expression != "" && old == nil || hasNewDate || added.FunctionVersion > version {
 			table.Columns[index].FunctionVersion = version
 		}
 	}
+}
+
+// hasAbsentDate32 reports whether c has a Date32 where it is absent. An array of a Nested structure has elements there.
+func hasAbsentDate32(c *schema.Column) bool {
+	return layout.HasDate32(c.Type) || canBeNested(c) && layout.HasDate32(c.Type.ElementType())
 }
 
 // requireKnownFunctions refuses a stored expression that the previous release could not compile after a rollback.

@@ -9,6 +9,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/layout"
 )
 
 // makeSiblingDefault returns the default of an array such as n.b that is added beside the array n.a: as many default values as
@@ -20,18 +21,33 @@ func makeSiblingDefault(table *schema.Table, added sql.ColumnDefinition) (schema
 	}
 	for _, sibling := range table.Columns {
 		if !sibling.Hidden && sibling.Type.Kind == column.KindArray && sibling.Name != added.Name && strings.HasPrefix(sibling.Name, prefix+".") {
-			emptyArray := sql.NewCall("CAST", sql.NewCall("array"), &sql.Literal{Value: added.Type.String()})
-			element := sql.NewCall("arrayElement", emptyArray, &sql.Literal{Value: uint64(1)})
+			element := makeAbsentValue(added.Type.ElementType())
 			return schema.Default, sql.NewCall("arrayMap", &sql.Lambda{Parameters: []string{"x"}, Body: element}, sql.NewIdentifier(sibling.Name))
 		}
 	}
 	return added.DefaultKind, nil
 }
 
+// makeAbsentValue returns an expression for the default value of t, with 1900-01-01 for each Date32. See layout.HasMinimumDateDefault.
+func makeAbsentValue(t *column.Type) sql.Expression {
+	switch {
+	case !layout.HasDate32(t):
+		emptyArray := sql.NewCall("CAST", sql.NewCall("array"), &sql.Literal{Value: column.ArrayOf(t).String()})
+		return sql.NewCall("arrayElement", emptyArray, &sql.Literal{Value: uint64(1)})
+	case t.Kind == column.KindTuple:
+		return sql.NewCall("tuple", column.MapSlice(t.Elements, makeAbsentValue)...)
+	}
+	return sql.NewCall("toDate32", &sql.Literal{Value: "1900-01-01"})
+}
+
+func canBeNested(c *schema.Column) bool {
+	return !c.Hidden && c.Type.Kind == column.KindArray && strings.Index(c.Name, ".") > 0
+}
+
 // markNestedColumns sets IsNested for the arrays with a dot in their name that table has and previous lacks.
 func markNestedColumns(table, previous *schema.Table) {
 	for index, c := range table.Columns {
-		if previous.FindColumnByID(c.ID) == nil && !c.Hidden && c.Type.Kind == column.KindArray && strings.Index(c.Name, ".") > 0 {
+		if previous.FindColumnByID(c.ID) == nil && canBeNested(&c) {
 			table.Columns[index].IsNested = true
 		}
 	}
