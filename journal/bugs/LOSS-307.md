@@ -7,6 +7,7 @@
 - **The views of v0.4:** The first `Null` table that sends a stream after the finalization claims it in the catalog, and the others get code 36. The claim has the label of the view's scope, so it outlasts a new view and a `RESTORE`. Another table can take it while the owner has no view. Only targets with several such tables have claims. Two other designs were not built:
   - A prefix only for streams that do not exist yet leaves the usual case, in which a second producer takes the name of an existing stream, and needs a lookup in each insert.
   - A refusal of all streams of such tables would stop producers whose names are distinct.
+- **A second find:** A model that wrote none of the code looked up an owned stream under the other table. `system.streams` still showed its offsets, so a producer with fewer records sent nothing, and was never refused. That row is now omitted, and the test below failed without this.
 - **What remains:** No record of v0.4 says whose a stream is. If the second producer sends first after the finalization, its batch equals the next one of the right producer, so it skips its records. The right one is then refused, which shows the collision. Direct inserts into the target share these streams without a claim, as documented.
 - **Cost:** `SELECT * FROM system.streams` has more rows. The first batch of each claimed stream costs an entry of the catalog, and waits for its quorum. A producer that alternates between two such tables is refused.
 - **Test:** `TestNullTableHasOrdinaryIdentity/streams` (`test/statements`), and `TestNullTablesOfVersion4RefuseStreamOfOther`, which failed on the previous build. `TestExpectedFailureNullTablesOfVersion4ShareStreams` shows what remains.

@@ -54,6 +54,8 @@ func TestNullTablesOfVersion4RefuseStreamOfOther(t *testing.T) {
 	cluster.FinalizeUpgrade(t)
 
 	require.NoError(t, sendBatch("ads.web", "clicks", 1))
+	const lookup = "SELECT table, next_offset FROM system.streams WHERE name = 'clicks' AND table IN ('web', 'app')"
+	cluster.Nodes[0].WaitForResult(t, lookup, "web\t2")
 	requireRefusal("ads.app", "clicks", 2, "ads.web")
 	requireRefusal("ads.app", "clicks", 0, "ads.web")
 	require.NoError(t, sendBatch("ads.app", "installs", 0))

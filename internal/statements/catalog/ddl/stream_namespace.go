@@ -13,6 +13,8 @@ type StreamNamespace struct {
 	prefix string
 	// otherScopes has those of Table, if the streams of other Null tables are to be omitted.
 	otherScopes []schema.ViewScope
+	// sharingScopes can own streams of Table without a prefix. A producer that was told their offsets would skip its own records.
+	sharingScopes []schema.ViewScope
 }
 
 // GetStoredName returns the empty string for the empty string.
@@ -28,7 +30,7 @@ func (n StreamNamespace) GetSentName(storedName string) (string, bool) {
 	if n.prefix != "" {
 		return strings.CutPrefix(storedName, n.prefix)
 	}
-	return storedName, !slices.ContainsFunc(n.otherScopes, func(scope schema.ViewScope) bool {
+	return storedName, findStreamOwner(n.Table, n.sharingScopes, storedName) < 0 && !slices.ContainsFunc(n.otherScopes, func(scope schema.ViewScope) bool {
 		return scope.StreamPrefix != "" && strings.HasPrefix(storedName, scope.StreamPrefix)
 	})
 }
@@ -49,7 +51,9 @@ func (s *State) ListStreamNamespaces(table *Table) (namespaces []StreamNamespace
 	for _, view := range views {
 		namespace := StreamNamespace{Table: s.FindTableByUUID(view.View.TargetUUID).Definition}
 		if s.FindTableByUUID(view.View.SourceUUID).Definition.Engine == schema.NullEngine {
-			namespace.prefix, namespace.otherScopes = s.GetViewScope(view).StreamPrefix, namespace.Table.Deduplication.ViewScopes
+			scope := s.GetViewScope(view)
+			namespace.prefix, namespace.otherScopes = scope.StreamPrefix, namespace.Table.Deduplication.ViewScopes
+			namespace.sharingScopes = s.listSharingScopes(namespace.Table, scope)
 		}
 		if !slices.ContainsFunc(namespaces, func(other StreamNamespace) bool { return other.Table == namespace.Table }) {
 			namespaces = append(namespaces, namespace)
