@@ -11,6 +11,9 @@ Waiting alone would have missed two disks that are replaced in turn.
 So a discard now first commits a random marker to the catalog, which the disks store beside its keys. If salvage finds a marker of the catalog in no list, it holds every earlier insert as `reappeared`.
 The keys themselves are not in the catalog, because their number has no bound. A discard therefore needs the catalog's quorum, and one that fails after its entry can cause such holds.
 
+**A marker without its keys.** Another such model ran a discard on a new disk before the copy of the held file had arrived. That disk stored the marker alone, and an old disk later replayed the insert.
+The marker is now sent in a second request, and a replica stores it only together with the lists of the peers that have run the discard. `TestMarkerOfDiscardIsStoredWithKeysOfAllReplicas` failed before that.
+
 **Left.** A discard before the finalization of cluster format version 5 has no marker, and `--abandon-ddl` can give one up.
 
 | Rejected | Because |

@@ -116,6 +116,29 @@ func TestOldDiskHoldsInsertAfterLostRecordOfDiscard(t *testing.T) {
 	f.verifyReplicas()
 }
 
+// The second replica has no copy of the held file when it runs the discard, as on a disk that has just been replaced.
+func TestMarkerOfDiscardIsStoredWithKeysOfAllReplicas(t *testing.T) {
+	t.Parallel()
+	f, _ := startWithBatch(t)
+	f.Nodes[2].Kill()
+	oldDirectory := copyDirectory(t, f.Nodes[2].DataDirectory)
+	f.startNodes(f.Nodes[2])
+	f.verifyReplicas()
+	f.removePartition(1)
+	f.omitRemainder()
+	heldPaths, err := filepath.Glob(filepath.Join(f.Nodes[1].DataDirectory, "*", "*", "detached", "*"))
+	require.NoError(t, err)
+	if len(heldPaths) != 1 {
+		t.Fatalf("detached files %v, expected one", heldPaths)
+	}
+	require.NoError(t, os.Remove(heldPaths[0]))
+	f.requireCommand("salvage discard --all", 0, "Given up: 1 insert")
+	require.NoError(t, os.Remove(findDiscardLists(t, f.Nodes[0])[0]))
+	f.startWithOldDisk(f.Nodes[2], oldDirectory)
+	f.verifyReplicas()
+	f.requireCommand("salvage list", 2, "reappeared")
+}
+
 // Both other disks are replaced, one at a time, before the old one returns.
 func TestDiscardOutlivesDisksThatHaveRunIt(t *testing.T) {
 	t.Parallel()

@@ -24,8 +24,6 @@ type Command struct {
 	IsSelected func(HeldInsert) bool
 	// RecordDiscard, if not nil, precedes a discard, and returns its manifest.Discard.Marker, or 0.
 	RecordDiscard func() (marker uint64, _ error)
-
-	discardMarker uint64
 }
 
 // CommandResult has only selected inserts, in the order of their IDs.
@@ -43,7 +41,7 @@ type replicaAnswer struct {
 
 // Run returns what it knows, even with an error.
 func (c Command) Run(ctx context.Context) (result CommandResult, err error) {
-	answers := c.askReplicas(ctx, List, nil)
+	answers := c.askReplicas(ctx, HeldRequest{Action: List})
 	result.Held, err = c.mergeAnswers(answers)
 	if c.Action == List || len(result.Held) == 0 {
 		return result, err
@@ -52,12 +50,13 @@ func (c Command) Run(ctx context.Context) (result CommandResult, err error) {
 	for _, insert := range result.Held {
 		ids = append(ids, insert.ID)
 	}
+	var discardMarker uint64
 	if c.Action == Discard {
 		if err := c.checkCanDiscard(answers); err != nil {
 			return result, err
 		}
 		if c.RecordDiscard != nil {
-			if c.discardMarker, err = c.RecordDiscard(); err != nil {
+			if discardMarker, err = c.RecordDiscard(); err != nil {
 				return result, fmt.Errorf("nothing was discarded: %w", err)
 			}
 		}
@@ -73,13 +72,13 @@ func (c Command) Run(ctx context.Context) (result CommandResult, err error) {
 			if firstIDs == nil {
 				continue
 			}
-			if err := c.askReplica(ctx, nodeName, c.Action, firstIDs).err; err != nil {
+			if err := c.askReplica(ctx, nodeName, HeldRequest{Action: c.Action, IDs: firstIDs}).err; err != nil {
 				return result, err
 			}
 		}
 	}
 	selected := result.Held
-	finalAnswers := c.askReplicas(ctx, c.Action, ids)
+	finalAnswers := c.askReplicas(ctx, HeldRequest{Action: c.Action, IDs: ids})
 	for index, answer := range finalAnswers {
 		if answer.err != nil { // Its inserts can still be held.
 			finalAnswers[index].inserts = answers[index].inserts
@@ -90,7 +89,27 @@ func (c Command) Run(ctx context.Context) (result CommandResult, err error) {
 		_, isHeld := slices.BinarySearchFunc(result.Held, insert, compareIDs)
 		return isHeld
 	})
+	if discardMarker != 0 {
+		err = errors.Join(err, c.sendDiscardMarker(ctx, discardMarker, finalAnswers))
+	}
 	return result, err
+}
+
+// sendDiscardMarker follows the discard that has given answers. It fails if no replica stores marker.
+func (c Command) sendDiscardMarker(ctx context.Context, marker uint64, answers []replicaAnswer) (err error) {
+	request := HeldRequest{Action: Discard, DiscardMarker: marker}
+	for replica, answer := range answers {
+		if answer.err == nil {
+			request.DiscardedBy = request.DiscardedBy.With(replica)
+		}
+	}
+	for _, answer := range c.askReplicas(ctx, request) {
+		if answer.err == nil {
+			return nil
+		}
+		err = errors.Join(err, answer.err)
+	}
+	return fmt.Errorf("no replica has recorded the end of the discard, so a later salvage can hold earlier inserts: %w", err)
 }
 
 // checkCanDiscard fails if a replica can have a file that it has not judged. It could write a discarded insert from that file.
@@ -108,18 +127,19 @@ func (c Command) checkCanDiscard(answers []replicaAnswer) error {
 	return nil
 }
 
-func (c Command) askReplicas(ctx context.Context, action Action, ids []string) []replicaAnswer {
+func (c Command) askReplicas(ctx context.Context, request HeldRequest) []replicaAnswer {
 	answers := make([]replicaAnswer, len(c.NodeNames))
 	var calls sync.WaitGroup
 	for index, nodeName := range c.NodeNames {
-		calls.Go(func() { answers[index] = c.askReplica(ctx, nodeName, action, ids) })
+		calls.Go(func() { answers[index] = c.askReplica(ctx, nodeName, request) })
 	}
 	calls.Wait()
 	return answers
 }
 
-func (c Command) askReplica(ctx context.Context, nodeName string, action Action, ids []string) (answer replicaAnswer) {
-	stream, err := HeldMethod.Open(ctx, c.PeerClient, nodeName, &HeldRequest{Table: c.TableUUID, Action: action, IDs: ids, DiscardMarker: c.discardMarker})
+func (c Command) askReplica(ctx context.Context, nodeName string, request HeldRequest) (answer replicaAnswer) {
+	request.Table = c.TableUUID
+	stream, err := HeldMethod.Open(ctx, c.PeerClient, nodeName, &request)
 	if err == nil {
 		defer stream.Close()
 		err = stream.Receive(&answer.pendingCount)

@@ -96,6 +96,16 @@ func (g *Salvager) extendDiscardList(added discardList) error {
 	return durable.WriteJSON(g.FS, g.DiscardListPath, discardList{ShareKeys: slices.Sorted(maps.Keys(isOwn)), PeerKeys: slices.Sorted(maps.Keys(isCopied))})
 }
 
+// storeDiscardMarker keeps the invariant that a list with the marker of a discard has all its keys. Each replica in discardedBy has
+// stored only those of its own files.
+func (p *salvagePass) storeDiscardMarker(ctx context.Context, marker uint64, discardedBy manifest.ReplicaSet) error {
+	keys, err := p.fetchPeerKeys(ctx, discardedBy)
+	if err != nil {
+		return err
+	}
+	return p.extendDiscardList(discardList{ShareKeys: []uint64{marker}, PeerKeys: keys})
+}
+
 // HandleDiscards serves DiscardsMethod.
 func (g *Salvager) HandleDiscards(stream *peer.Stream) error {
 	list, err := g.readDiscardList()

@@ -74,8 +74,9 @@ type HeldRequest struct {
 	Table  string
 	Action Action
 	IDs    []string
-	// DiscardMarker is the manifest.Discard.Marker of a Discard, or 0.
-	DiscardMarker uint64 `cbor:",omitempty"`
+	// DiscardMarker, if not 0, is the manifest.Discard.Marker of an earlier request, which the replicas in DiscardedBy have run.
+	DiscardMarker uint64              `cbor:",omitempty"`
+	DiscardedBy   manifest.ReplicaSet `cbor:",omitempty"`
 }
 
 // HandleHeld serves HeldMethod.
@@ -93,7 +94,12 @@ func (g *Salvager) HandleHeld(ctx context.Context, request *HeldRequest, stream 
 			return p.replayHeldInserts(ctx, isSelected)
 		})
 	case Discard:
-		err = g.runPass(ctx, func(p *salvagePass) error { return p.discardHeldInserts(ctx, isSelected, request.DiscardMarker) })
+		err = g.runPass(ctx, func(p *salvagePass) error {
+			if request.DiscardMarker != 0 {
+				return p.storeDiscardMarker(ctx, request.DiscardMarker, request.DiscardedBy)
+			}
+			return p.discardHeldInserts(ctx, isSelected)
+		})
 	default:
 		err = errcode.New(errcode.BadArguments, "unknown action %q, expected %s, %s or %s", request.Action, List, Replay, Discard)
 	}
@@ -208,7 +214,7 @@ func (p *salvagePass) replayHeldInserts(ctx context.Context, isSelected map[stri
 	return err
 }
 
-func (p *salvagePass) discardHeldInserts(ctx context.Context, isSelected map[string]bool, marker uint64) error {
+func (p *salvagePass) discardHeldInserts(ctx context.Context, isSelected map[string]bool) error {
 	held, err := p.openHeldFiles(ctx)
 	if err != nil {
 		return err
@@ -224,9 +230,6 @@ func (p *salvagePass) discardHeldInserts(ctx context.Context, isSelected map[str
 		}); err != nil {
 			return err
 		}
-	}
-	if marker != 0 {
-		keys = append(keys, marker)
 	}
 	err = p.addDiscardedKeys(keys)
 	for _, file := range slices.DeleteFunc(held.unusableFiles, func(file *replay.File) bool { return !isSelected[p.formatFileID(file)] }) {
