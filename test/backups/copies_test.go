@@ -240,9 +240,11 @@ func testDescendantsDoNotReturnDeletedRows(f *fixture) {
 	// The restored table has the name in its backup, and takes the present one of the backed-up table.
 	f.runStatements("RENAME TABLE lineage.t TO lineage.live", "RESTORE TABLE lineage.t FROM File('lineage-0')", "DELETE FROM lineage.live WHERE id = 2")
 	requireRefusals("EXCHANGE TABLES lineage.live AND lineage.t")
+	f.runStatements("DROP TABLE lineage.live")
+	requireRefusals("RENAME TABLE lineage.t TO lineage.live")
 
 	// The last table with the name is no ancestor of the copy, but its successor.
-	f.runStatements("DROP TABLE lineage.live", "DELETE FROM lineage.t WHERE id = 2", "DROP TABLE lineage.t")
+	f.runStatements("DELETE FROM lineage.t WHERE id = 2", "DROP TABLE lineage.t")
 	requireRefusals(fmt.Sprintf(restoreCopy, "t", 1), fmt.Sprintf(create, "copy"))
 	f.runStatements("DROP TABLE lineage.copy", "RESTORE TABLE lineage.t AS lineage.copy FROM File('lineage-0')", "BACKUP TABLE lineage.copy TO File('lineage-2')",
 		fmt.Sprintf(restoreCopy, "t", 2))

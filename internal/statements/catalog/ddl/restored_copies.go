@@ -121,9 +121,6 @@ func (p *planner) findReplacedTable(table *schema.Table, name sql.TableName) *Ta
 		return nil
 	}
 	replacedUUID := replaced.Definition.UUID
-	if restored.SourceName == GetName(table).String() && p.state.FindTableByUUID(replacedUUID) == nil {
-		return nil // A replacement that leaves its name can reuse the one under which its predecessor was dropped.
-	}
 	isSource := func(source schema.RestoredSource) bool {
 		return source.UUID == replacedUUID || source.Name == name.String()
 	}
