@@ -221,11 +221,6 @@ func (g *group) handleFetch(ctx context.Context, request *fetchRequest, stream *
 		if g.checkFetchedFile(ctx, files[index], handle, options.Table, options.Deletes) != nil {
 			continue
 		}
-		if isSent, err := g.sendSuffix(ctx, stream, request, files[index], handle, options, reportProgress); err != nil {
-			return err
-		} else if isSent {
-			continue
-		}
 		sender := partSender{stream: stream, filesystem: g.files.FS, path: handle.Path(), header: fileHeader{File: files[index]}}
 		err := errors.Join(sender.sendPart(ctx, handle, request, reportProgress), sender.close())
 		if errors.Is(err, part.ErrCorrupt) {

@@ -34,7 +34,6 @@ func TestVerifyReportsShardThatHasLostAPart(t *testing.T) {
 }
 
 // This is expected to fail. It requires the wrong result, so that a fix also removes the known issue.
-// The old disk has less than 1 MiB of the part.
 func TestExpectedFailureOldDiskFetchesRowsThatItHas(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, config.RestoreAuto)
