@@ -202,7 +202,10 @@ func TestRetryDoesNotReturnExpiredRows(t *testing.T) {
 			nodes[index%len(nodes)].MustExecuteWithRetries(t, requests[index%len(requests)])
 		}
 	}
+	// An expiry that has begun beside these inserts would remove their rows singly, and their retries would remain duplicates.
+	nodes[0].Query(t, "SYSTEM STOP MERGES t")
 	sendRequests()
+	nodes[0].Query(t, "SYSTEM START MERGES t")
 	nodes[0].WaitForResult(t, "SELECT count() FROM t", "2")
 	nodes[0].Query(t, "ALTER TABLE t DROP PARTITION 2")
 	sendRequests()
