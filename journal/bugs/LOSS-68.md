@@ -40,7 +40,9 @@ An independent test then lost rows in two ways, with a crash 2 s after the first
 - A remainder was not smaller than the flushed part: 100 of 200 rows. The counts now have a hash of the first row, and one block with another first row is refused after an interrupted attempt.
   A hash of the first block would not match a full retry in one block. Maps are left out, because Go orders their entries at random, and attempts with other fields are not compared.
 
-**Cost.** A batch that keeps sending blocks makes those calls every 20 ms. After a cut or an abort, a retry in one block with another first row gets code 117 until the entry is evicted, also in a stream.
+A third test repeated a failed `Flush`, which begins a new insert, and saved 600 of 1,000 rows. Every rule had assumed that a remainder is one block. After an interrupted attempt, they now apply to any number (`TestRemainderWithSeveralBlocksIsRefused`).
+
+**Cost.** A batch that keeps sending blocks makes those calls every 20 ms. After a cut or an abort, a retry with fewer rows or another first row gets code 117 until the entry is evicted, also in a stream.
 `TestLargeRemainderIsRefusedAfterCrashDuringFrequentFlushes` fails without the fix. `TestExpectedFailureRemainderWithEqualFirstRowIsSaved` shows what is open.
 
 ## Why the server cannot close it

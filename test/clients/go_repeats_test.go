@@ -213,6 +213,27 @@ func TestRemainderIsRefusedAfterCrashOfFirstNode(t *testing.T) {
 	expectCode(t, prepareFlushedBatch(ctx, t, nodes[2], []int{1}).Send(), errcode.IncorrectData)
 }
 
+// After a failed Flush, the next one of the driver begins a new insert, so the remainder has several blocks.
+func TestRemainderWithSeveralBlocksIsRefused(t *testing.T) {
+	t.Parallel()
+	nodes, ctx := clustertest.Start(t, localcluster.Options{}).Nodes, withToken(t.Context(), 0)
+	for _, node := range nodes {
+		createWritableTable(t, node, "MergeTree")
+	}
+	prepareFlushedBatch(ctx, t, nodes[0], []int{3, 1})
+	waitForRecordedFlush(ctx, t, nodes[1])
+	nodes[0].Kill()
+	expectCode(t, prepareFlushedBatch(ctx, t, nodes[2], []int{1, 1}).Send(), errcode.IncorrectData)
+	remainder := prepareFlushedBatch(ctx, t, nodes[1], nil)
+	for range 4 {
+		require.NoError(t, remainder.Append(uint8(2)))
+		require.NoError(t, remainder.Flush())
+	}
+	expectCode(t, remainder.Send(), errcode.IncorrectData)
+	clustertest.WaitUntil(t, "the whole batch is saved", func() error { return prepareFlushedBatch(ctx, t, nodes[1], []int{3, 1}).Send() })
+	expectSum(t, nodes[1], 4)
+}
+
 // The remainder has at least as many rows as the interrupted attempt, which never pauses between its blocks.
 func TestLargeRemainderIsRefusedAfterCrashDuringFrequentFlushes(t *testing.T) {
 	t.Parallel()

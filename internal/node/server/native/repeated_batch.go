@@ -49,9 +49,9 @@ func containsMap(t *column.Type) bool {
 	return t.Kind == column.KindMap || slices.ContainsFunc(t.Elements, containsMap)
 }
 
-// lacksFirstRowOf reports whether the only block of c can be one that has followed the interrupted attempt earlier.
+// lacksFirstRowOf reports whether the blocks of c can be those that have followed the interrupted attempt earlier.
 func (c *batchCounts) lacksFirstRowOf(earlier batchCounts) bool {
-	return c.BlockCount == 1 && earlier.RowCount > 0 && !earlier.IsComplete && c.FieldsHash == earlier.FieldsHash && c.FirstRowHash != earlier.FirstRowHash
+	return c.RowCount > 0 && earlier.RowCount > 0 && !earlier.IsComplete && c.FieldsHash == earlier.FieldsHash && c.FirstRowHash != earlier.FirstRowHash
 }
 
 func (c *batchCounts) addBlock(rowCount int) {
@@ -62,8 +62,8 @@ func (c *batchCounts) addBlock(rowCount int) {
 
 // canBeRemainderOf is false for every attempt that has all rows of earlier.
 func (c *batchCounts) canBeRemainderOf(earlier batchCounts) bool {
-	return c.IsComplete && c.BlockCount <= 1 && c.RowCount < earlier.RowCount &&
-		(c.RowCount == 0 || c.RowCount == earlier.LastBlockRowCount || !earlier.IsComplete)
+	return c.IsComplete && c.RowCount < earlier.RowCount &&
+		(c.RowCount == 0 || c.BlockCount == 1 && c.RowCount == earlier.LastBlockRowCount || !earlier.IsComplete)
 }
 
 func (c *batchCounts) checkRemainder(earlier batchCounts) error {

@@ -113,11 +113,9 @@ func (b *sharedBatch) checkCounts(counts batchCounts) error {
 		}
 		return nil
 	}
-	if b.stopFlushTimer(); counts.BlockCount <= 1 {
-		<-b.readDone
-		return counts.checkRemainder(b.earlier)
-	}
-	return nil
+	b.stopFlushTimer()
+	<-b.readDone
+	return counts.checkRemainder(b.earlier)
 }
 
 func (b *sharedBatch) stopFlushTimer() {
