@@ -13,7 +13,7 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [LOSS-18](bugs/LOSS-18.md) | After a wipe, two replicas start on old copies of their disks while the third is behind. Later inserts are lost. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** from a restart after a wipe. A witness in another shard was not built. | `TestEmptyOrOldDiskDoesNotOutvoteHolder` for the case with an empty disk |
 | [LOSS-202](bugs/LOSS-202.md) | The older of two processes of a node prevails once etcd has forgotten it, and acts like an old disk. | **Partly.** It remains for a replacement on a copy of the disk, if one peer was cut off throughout. [A narrow wait](unfixable-cases.md#equal-to-a-harmless-history) is not yet attempted. | `TestFrozenProcessExitsAfterWipeAndRestartOfShard`, `TestExpectedFailurePeerThatMissedReplacementCountsFrozenProcess` |
 | [LOSS-15](bugs/LOSS-15.md), [LOSS-36](bugs/LOSS-36.md) | After a reset, clickhouse-connect sends only the rest of a file, which is stored. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** on a used connection, or if the rest starts with the column names. The other cases are refused. | `TestResetUploadOfClickHouseConnectSavesAllRows`, `TestRowOfPossibleRemainderIsNoHeader` for the refusals |
-| [LOSS-68](bugs/LOSS-68.md) | clickhouse-go loses flushed rows under `WithCloseOnFlush()`, or at a second `Send`. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** for that option, without a token, if the first node fails before it has shared the `Flush`, and if the remainder then repeats the shared rows. **Open** if it repeats only their first row, and is not smaller. Otherwise **fixed** by a refusal on every node. | `TestRepeatedSendIsRefusedByOtherNode`, `TestGoDriverDiscardsErrorOfCloseOnFlush`, `TestGoDriverOmitsFlushedRowsFromSecondSend` |
+| [LOSS-68](bugs/LOSS-68.md) | clickhouse-go loses flushed rows under `WithCloseOnFlush()`, or at a second `Send`. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** for that option, without a token, if the first node fails before it has shared the `Flush`, and if the remainder then repeats the shared rows. **Open** if it repeats only their first row, and is not smaller. Otherwise **fixed** by a refusal on every node, except for a remainder with the same first row and as many rows. | `TestRepeatedSendIsRefusedByOtherNode`, `TestGoDriverDiscardsErrorOfCloseOnFlush`, `TestGoDriverOmitsFlushedRowsFromSecondSend` |
 | [LOSS-203](bugs/LOSS-203.md) | A `DELETE` in a test cluster applies to later restores of the original's backups. | **Fixed** | `TestDeleteRecordsOfThreeClusters/histories` |
 | [LOSS-204](bugs/LOSS-204.md) | The first batch of a stream fails and a later one is saved. No gap shows, so the producer skips it. | **Fixed** by a refusal, from finalization on. A producer that begins above 0 has to declare that. | `TestLaterBatchWaitsForFirst` |
 | [LOSS-205](bugs/LOSS-205.md) | An incremental backup succeeds on a damaged base, and cannot be restored. | **Fixed** | `TestStatementsOnThreeShards/incremental` |
@@ -27,7 +27,7 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [LOSS-212](bugs/LOSS-212.md) | After a void, a staged last copy is deleted because its first block ID was never logged. | **Partly.** A replay that is staged after the void is judged as before, but its source stays on disk. That is not yet attempted, and [not indistinguishable](unfixable-cases.md#after-a-forced-restore). | The scenario `last-copy-follows-unlogged-block`, `TestExpectedFailureReplayStagedAfterVoidIsRemoved` |
 | [LOSS-07](bugs/LOSS-07.md) | Parts that v0.2 has merged keep changed values of an added column. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** from values that a client supplied | `TestColumnsOfFormat1KeepTheirValues` for unmerged parts |
 | [WRONG-200](bugs/WRONG-200.md) | One `--abandon-ddl` gives up a `DELETE`, and a second brings it back. Replicas keep the deleted rows. | **Fixed** after finalization, for a finished delete by a refusal ([WRONG-450](bugs/WRONG-450.md)). It remains for that if the second command is interrupted, or the abandoned catalog is gone. | `TestReinstatedDeleteReachesMergedParts`, `TestReinstatedFinishedDeleteHoldsMergedParts` |
-| [WRONG-201](bugs/WRONG-201.md) | A view counts the retry of a dropped or expired insert again, after a `RESTORE` or the loss of all journals. | **Partly.** [A `RESTORE`](bugs/WRONG-201-restore.md) is fixed, except from backups of v0.4. After lost journals the retry is refused. After a `TRUNCATE`, or beside newer rows, it is **[indistinguishable](unfixable-cases.md#after-a-forced-restore)** in the present format, not yet checked by anyone else. A queued retry, and an intact registry, are not yet attempted. | `TestStatementsOnThreeShards/counted`, `TestViewDoesNotCountRetryAfterLossOfJournals`, `TestExpectedFailureViewCountsRetryAfterTruncateAndLossOfJournals` |
+| [WRONG-201](bugs/WRONG-201.md) | A view counts the retry of a dropped or expired insert again, after a `RESTORE` or the loss of all journals. | **Partly.** [A `RESTORE`](bugs/WRONG-201-restore.md) is fixed, except from backups of v0.4. After lost journals the retry is refused. After a `TRUNCATE`, or beside newer rows, it is **[indistinguishable](unfixable-cases.md#after-a-forced-restore)** in the present format. A queued retry, and an intact registry, are not yet attempted. | `TestStatementsOnThreeShards/counted`, `TestViewDoesNotCountRetryAfterLossOfJournals`, `TestExpectedFailureViewCountsRetryAfterTruncateAndLossOfJournals` |
 | [WRONG-202](bugs/WRONG-202.md) | After `ADD SHARDS` and a second forced restore, `--keep-unproven` counts a retried token twice. | **Fixed** | `TestSecondForcedRestoreListsMovedTokens` |
 | [WRONG-203](bugs/WRONG-203.md) | A retry that overtakes its queued copy after `ADD COLUMN` stores other values. | **Fixed** | `TestRetryDoesNotOvertakeQueuedCopy` |
 | [WRONG-204](bugs/WRONG-204.md) | `RESTORE` revives deleted rows if the newest records of deletes are lost and the table is gone. | **Fixed** for lost records. To a cluster that never had the table, an older copy of the whole destination is indistinguishable from a current one. | `TestDeleteRecordsOfThreeClusters/ends` |
@@ -39,16 +39,16 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [LOSS-37](bugs/LOSS-37.md), [WRONG-35](bugs/WRONG-35.md), [WRONG-97](bugs/WRONG-97.md) | Two drivers repeat an `INSERT` after a lost reply, which doubles it without a token. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** from a new insert, except for clickhouse-connect's repeat on a new connection to the same node | `TestRepeatedCommandIsStoredOnce` for that exception |
 | [WRONG-86](bugs/WRONG-86.md) | A retry without a token is doubled after overload has refused it for a whole window. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** for the shard. A prototype in the refusing node refused new inserts too. | `TestOnlyTokenOutlastsWindowOfRefusedAdmission`, `TestRetryThatShardNeverSawIsNewAfterWindow` |
 | [LOSS-51](bugs/LOSS-51.md), [WRONG-07](bugs/WRONG-07.md), [WRONG-45](bugs/WRONG-45.md), WRONG-209 | A retry without a token is doubled if an omitted `DEFAULT now()` has changed, or if it is encoded again after `DROP COLUMN`, in another format, or after `MODIFY COLUMN`. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** in the first two cases. **[An attempt failed](unfixable-cases.md#inserts-upgrades-and-clones)** for the empty field of CSV and TSV. **[Fixed](bugs/WRONG-209.md)** by a refusal after `MODIFY COLUMN`, but **open** after a further change of the table, and before finalization. | `TestInsertWithOtherValueOfDefaultIsNew`, `TestInsertWithoutValueOfDroppedColumnIsNew`, `TestAbsentAndEmptySkippedFieldsAreDistinct`, `TestRetryWithOtherValuesAfterModifyColumnIsRefused` |
-| WRONG-210 | A retry with a token is stored again after `DROP PARTITION`, and in the other table after `EXCHANGE` or `RENAME`. | **[Indistinguishable](unfixable-cases.md#inserts-upgrades-and-clones)** from a reload | `TestExpectedFailureRetryWithTokenIsStoredAgainAfterDropOrExchange` |
+| WRONG-210 | A retry with a token is stored again after `DROP PARTITION`, and in the other table after `EXCHANGE` or `RENAME`. | **[Indistinguishable](unfixable-cases.md#inserts-upgrades-and-clones)** from a reload after a drop. For `EXCHANGE` and `RENAME`, a check has rejected that argument, and the refusal that it proposes is **not yet attempted.** | `TestExpectedFailureRetryWithTokenIsStoredAgainAfterDropOrExchange` |
 | [WRONG-211](bugs/WRONG-211.md) | After two forced restores, two shards can store the same offsets of a stream. `doubled_ranges` only lists them. | **Fixed** by a stale mark, which lasts until an operator has corrected the rows. Reads that forbid stale results still answer, with both copies. | `TestDoubledOffsetsMarkResultsUntilSkip` |
-| WRONG-212 | `--keep-unproven`, `--omit-unproven` and replays can publish part of an insert, a refused one, or dropped rows. | **[Indistinguishable](unfixable-cases.md#after-a-forced-restore)**, not yet checked by anyone else. Without the operator's flag the shard refuses or holds. One command that was certain to be wrong is [refused](bugs/WRONG-871.md). | `TestFromPartsStopsAtInsertThatLacksPartition`, `TestFromPartsHoldsRefusedInsertThatWasNotUnstaged`, `TestRestoreFromPartsKeepsExpiredRowsDropped` |
-| [WRONG-213](bugs/WRONG-213.md) | An insert of unknown outcome appears hours later, by salvage. | **Fixed** by a hold. After a forced restore or an uncertain epoch start it is **[indistinguishable](unfixable-cases.md#after-a-forced-restore)**, not yet checked by anyone else. | The scenario `unacknowledged-insert-after-trim`, `TestExpectedFailureUnacknowledgedInsertAppearsAfterFork` |
-| [WRONG-81](bugs/WRONG-81.md), [WRONG-98](bugs/WRONG-98.md) | The retry of an insert that v0.3 has saved under a fallback token can be doubled. So can an asynchronous one across mixed builds. | **[Fixed](fallback-token-origin.md#attempts-that-76083bc-has-saved)** by a held insert for the salvage, unless a default that derives from `now()` has changed. **[Indistinguishable](unfixable-cases.md#inserts-upgrades-and-clones)** after the window, and for the asynchronous insert. | `TestSalvageHoldsFallbackInsertThatPreviousReleaseCanHaveSavedAgain`, `TestFallbackTokenOfPreviousReleaseMatchesOnlyItsBytesAfterWindow` |
+| WRONG-212 | `--keep-unproven`, `--omit-unproven` and replays can publish part of an insert, a refused one, or dropped rows. | **[Indistinguishable](unfixable-cases.md#after-a-forced-restore)**. Without the operator's flag the shard refuses or holds. One command that was certain to be wrong is [refused](bugs/WRONG-871.md). | `TestFromPartsStopsAtInsertThatLacksPartition`, `TestFromPartsHoldsRefusedInsertThatWasNotUnstaged`, `TestRestoreFromPartsKeepsExpiredRowsDropped` |
+| [WRONG-213](bugs/WRONG-213.md) | An insert of unknown outcome appears hours later, by salvage. | **Fixed** by a hold. After a forced restore or an uncertain epoch start it is **[indistinguishable](unfixable-cases.md#after-a-forced-restore)**. | The scenario `unacknowledged-insert-after-trim`, `TestExpectedFailureUnacknowledgedInsertAppearsAfterFork` |
+| [WRONG-81](bugs/WRONG-81.md), [WRONG-98](bugs/WRONG-98.md) | The retry of an insert that v0.3 has saved under a fallback token can be doubled. So can an asynchronous one across mixed builds. | **[Fixed](fallback-token-origin.md#attempts-that-76083bc-has-saved)** by a held insert for the salvage, unless a default that derives from `now()` has changed. **Not yet attempted** after the window, and for the asynchronous insert: [a check](unfixable-cases.md#inserts-upgrades-and-clones) has rejected both arguments. | `TestSalvageHoldsFallbackInsertThatPreviousReleaseCanHaveSavedAgain`, `TestFallbackTokenOfPreviousReleaseMatchesOnlyItsBytesAfterWindow` |
 | [WRONG-20](bugs/WRONG-20.md), WRONG-214 | `--from-parts` returns rows that expired under v0.1. Before finalization, a leader of v0.3 keeps unproven rows without asking. | **[An attempt failed](bugs/WRONG-20.md#changes-of-the-ttl-under-v01)** for v0.1: it held saved rows that had not expired. **Fixed** for v0.3, beside which an upgraded node [refuses the flags](bugs/WRONG-214.md). `lodestone restore` skips a node of v0.3, which still accepts them. | `TestExpectedFailureRowsThatExpiredUnderFormat1AreNotDoubted`, `TestForcedRestoreIsRefusedBesideVersion3` |
 | [WRONG-105](bugs/WRONG-105.md) | An omitted `Date32` is 1970-01-01, where ClickHouse often has 1900-01-01. | **Fixed** for columns from cluster format version 5. Older ones keep their values. | `TestAbsentDate32IsMinimumDate` |
 | [WRONG-215](bugs/WRONG-215.md) | A `SummingMergeTree` shows a key with zero sums depending on the plan. `ReplacingMergeTree` breaks ties by value. Date functions wrap out of range. | **Fixed** for the zero sums. The ties stay, because inserts into different shards have no order. Dates wrap in ClickHouse too, and 3 of 112 such calls differ. | `TestZeroSumsDoNotDependOnPlan` |
 | [WRONG-216](bugs/WRONG-216.md) | `SELECT *` on a node that was briefly unreachable lacks a column that was just added. | **Fixed**. | `TestAsteriskOnLaggingNodeHasAddedColumn`, `TestLaggingNodePlansWithCurrentColumns` |
-| CRASH-200 | A clone with the original's host names, or of a directory of v0.3, ends the original's nodes on the same etcd. | **[Indistinguishable](unfixable-cases.md#inserts-upgrades-and-clones)** from the replacement of a site. [The limit](copies.md) | `TestExpectedFailureUndeclaredCloneEndsNodesOfOriginal` |
+| CRASH-200 | A clone with the original's host names, or of a directory of v0.3, ends the original's nodes on the same etcd. | **Not yet attempted.** It equals the replacement of a site, but [a check](unfixable-cases.md#inserts-upgrades-and-clones) has found a narrow refusal. [The limit](copies.md) | `TestExpectedFailureUndeclaredCloneEndsNodesOfOriginal` |
 | [CRASH-14](bugs/CRASH-14.md) | A frozen, replaced process resumes after a wipe and restarts, and its replacement exits. | **Fixed** with [LOSS-202](bugs/LOSS-202.md), apart from what remains of that | `TestFrozenProcessExitsAfterRestartOfPeers` |
 | [LOSS-25](bugs/LOSS-25.md) | Before the upgrade from v0.3 is finalized, a crafted `INSERT ... SELECT` can make another insert count as a duplicate. | **Fixed** by a refusal on upgraded nodes. A record from before finalization matches by its sums until its window ends. | `TestRetryCountsOnceAcrossBuildsAndFinalization` |
 | CRASH-201 | The catalog has Kafka passwords in clear text. One key on every machine gives full access for ten years. | **Deferred.** A key for each node, and passwords outside the catalog, are features, which this release does not add. | `TestExpectedFailureCatalogHasKafkaPasswordInClearText` |

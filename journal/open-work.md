@@ -6,31 +6,34 @@
 
 | Fault or doubt | Evidence |
 | --- | --- |
+| **LOSS-20 and LOSS-202 can fork a shard.** A check has rejected their arguments, and the narrow waits that it proposes are not built. Nor are its refusals for WRONG-81, asynchronous retries across builds, WRONG-210 after a rename, and CRASH-200. | [The verdicts](unfixable-cases.md) |
+| No attempt: the remainders of LOSS-208, LOSS-212 and WRONG-201, old dictionaries in CRASH-202, WRONG-913, WRONG-943, OTHER-40, TEST-04, HANG-22 and HANG-05. Attempts failed for HANG-203, OTHER-09, WRONG-20 and the symbol tables of CRASH-202. | [The table](documented-losses.md), [known issues](../docs/known-issues.md) |
+| **No run with mixed faults has lasted an hour.** The longest stopped after 46 minutes, when starved cores let no DDL succeed. It has eight untraced stale marks, and its memory and descriptors did not return to their first level. | [The run](mixed-faults.md), [HANG-941](bugs/HANG-941.md) |
+| Descriptors have no budget. A failed activation of a part, or a full journal, ends the node. | [File ownership](file-ownership.md) |
 | **In a flood beside a drain on 120 machines, most admitted queries exceed their client's timeout,** and refusals outlast it by up to 20 s. Inserts are safe. | [HANG-720](bugs/HANG-720.md) |
-| Queries that compute on their coordinator take no slot, so they still delay that node's inserts. 64 long reports block lookups. | [HANG-712](bugs/HANG-712.md), [HANG-711](bugs/HANG-711.md) |
+| 64 long reports block lookups. | [HANG-711](bugs/HANG-711.md) |
 | Three histories failed in the disaster of parts that are voided without their holder: a read stayed refused beside held inserts, and two lost fewer rows than `--void-missing` reported. The check has changed since, and no later run has met that trigger. | [TEST-693](bugs/TEST-693.md); `history -duration 2m -seed 621` |
-| Sequential reads can still lack the rows of a salvage whose replica goes down before an election. After a void they can be refused until an operator decides. | [WRONG-206](bugs/WRONG-206.md), [its check](check-incomplete-reads.md) |
-| LOSS-307 and WRONG-215 have designs that nobody has built, and WRONG-450 has had no attempt. | [LOSS-307](bugs/LOSS-307.md), [WRONG-215](bugs/WRONG-215.md), [WRONG-450](bugs/WRONG-450.md) |
+| After a void, sequential reads can be refused until an operator decides. | [WRONG-206](bugs/WRONG-206.md), [its check](check-incomplete-reads.md) |
+| LOSS-68, LOSS-307, WRONG-209, WRONG-211, WRONG-215 and WRONG-450 each have a remainder. The fix of WRONG-215 costs some queries up to 60 times the CPU time. | [Known issues](../docs/known-issues.md), [WRONG-215](bugs/WRONG-215.md) |
 | After one view of a `Null` table has been replaced by `CREATE` and `DROP`, each insert with a token asks other shards for good, and so fails more often while one is down. | [WRONG-571](bugs/WRONG-571.md), [its check](check-view-sums-and-copies.md) |
 | Of the losses and wrong answers that the manual describes, some are only partly fixed, and some have had no attempt. | [The table](documented-losses.md) |
 | One row that matches a restored delete fails its whole insert with code 36, until an operator decides. | [Restored deletes](restored-deletes.md), [their check](check-backups.md) |
 | With a replica behind, writes resume after 2.2 to 2.6 s on 120 machines, against 0.9 to 1.3 s in v0.4. The checkpoint explains about 0.4 s, and the rest is not traced. | [LOSS-207](bugs/LOSS-207.md), [the runs](time-tables.md#81409328-against-2788604b) |
 | No history runs the default guard of drops, and none accepts a drop beside a dead shard without lifting it. | [LOSS-310](bugs/LOSS-310.md) |
 | Each check of the fixes ends with leads that nobody has tried. | [Stored expressions](check-stored-expressions.md), [rollups](check-proven-rollups.md), [backups](check-backups.md), [inputs](check-queue-and-inputs.md), [salvage](check-evidence-and-salvage.md), [allowances](check-schedules-and-allowances.md), [late fixes](check-late-fixes.md) |
-| Only their authors have checked the last fixes, and the changed scripts of two scenarios. | WRONG-575, WRONG-576, OTHER-577, LOSS-566, LOSS-567, WRONG-568, WRONG-680, WRONG-681, HANG-682, WRONG-690, HANG-691, TEST-693, HANG-710, HANG-720; `void-after-withdrawn-dequeue`, `attachPartitions` |
+| Only their authors have checked these fixes, and the changed scripts of two scenarios. | WRONG-575, WRONG-576, OTHER-577, LOSS-566, LOSS-567, WRONG-568, WRONG-680, WRONG-681, HANG-682, WRONG-690, HANG-691, HANG-710, HANG-720, HANG-775, CRASH-819, TEST-942, remainders of several blocks in LOSS-68; `void-after-withdrawn-dequeue`, `attachPartitions` |
 | A `read-write` user can consume the offsets of a Kafka view with `insert_stream`, and a memory limit may count as a bad message. A bucket with Object Lock may refuse every `BACKUP`. | By reading; not tried |
 | The scenario `unmeasured-slow-disks` fails with seed 6300001, and did so before the early commits. | One of 300 seeds; not traced |
-| An omitted `Date32` is 1970-01-01, where ClickHouse often has 1900-01-01. Old parts compute it when read, so a fix needs a version for each column. | [Formats](../docs/formats.md) |
-| [DDL starves](bugs/TEST-19.md) on slow disks or cores, so long histories need a tmpfs. Three on a shared disk were stopped without a verdict. `CHECK TABLE` once returned 0 there, which was not reproduced. | Seed 2803002 |
+| `CHECK TABLE` once returned 0 in a long history on a shared disk, which was not reproduced. | Seed 2803002 |
 | Cached aggregate states do not notice a part that is damaged later. | [Dashboards](dashboards.md) |
 | The simulator never abandons a growth, and its random schedules run no periodic review of held files. The discovery above 48 shards has only unit tests. | [Schedules](check-schedules.md), [connections](connection-cost.md) |
-| No history had S3, `POPULATE` or `replace-node`. `BACKUP` has not run against AWS, HTTPS or NFS, nor Kafka against a real broker. | [The final check](check-final.md) |
+| The project's history check has no S3, `POPULATE`, `replace-node` or skewed clock. A tester's own 9 histories and 23 sequences combined operators' actions with upgrades, `manual` mode, power loss and Kafka, and found WRONG-820 to 826. `BACKUP` has not run against AWS, HTTPS or NFS, nor Kafka against a real broker. | [The final check](check-final.md) |
 
 ## Targets
 
 | Area | Missed or not run | Bottleneck |
 | --- | --- | --- |
-| Older losses | WRONG-81 and part of WRONG-98 hold for attempts that 76083bc has saved. A ten-digit `YYYYMMDDhh` is read as a Unix time. A clone with the original's host names still ends the original's nodes. | [One rule for each cause](check-histories-and-tests.md#the-rows-of-the-readme-at-76083bc) |
+| Older losses | WRONG-81 holds for attempts that 76083bc has saved. A ten-digit `YYYYMMDDhh` is read as a Unix time. A clone with the original's host names still ends the original's nodes. | [One rule for each cause](check-histories-and-tests.md#the-rows-of-the-readme-at-76083bc) |
 | The external checker | With `fork` or `three_journals` it reports the deliberate code 117, and reads without rows that salvage holds. `kill_all` with `empty_disk` can wait for `--assume-lost`. | |
 | 120 two-core machines | 0.70 of the time of v0.4, and the p99 of inserts and of dashboards. One machine misses 0.8 as well. | [The network's CPU time, and a flat profile](time-tables.md#what-stands-in-the-way) |
 | 120 eight-core machines | 100 million rows/s beside 1,000 queries a second. Only 12 shards have run, and the stall of a frozen zone was not measured again. | [The copies and merges of the slowest machines](time-tables.md#eight-cores) |
@@ -47,10 +50,9 @@
 
 - `TestAmplificationAndPartCounts` allows one more part for each 4 GiB, and the successor of `TestLaneFollowsUseOfConnection` ignores the first 5 s.
 - `TestCancellableSearchFindsSameMatches` has lost its limit of one match. `TestFunctions` skips `multiSearchAny` with a variable array, which is refused.
-- The simulator's oracle has allowances for streams, which have been reviewed [once](check-deletes-and-reports.md) and [again](check-schedules.md). **`hasTwoOldDisks` is new, and wider than its seed 3300632330 needs.**
-  It also accepts ambiguity and paused streams after deletes, and a loss in a forced epoch that read a partial registry. One rare coverage requirement is gone.
+- The allowances of the simulator's oracle and of the history check have been narrowed. [A second reader](check-narrowed-allowances.md) planted a fault beside each, and the history check accepted 4 of 34 planted histories.
 - The catalog's forced schedules end with a further fork, which disables one check in about 7% of them. Its `migration` scenario accepts the committed copy if the newest one's only holder stays down.
-- The history check accepts a queued conflict in a table with `insert_queue = 1`, code 36 for a retry into the source of a view, and code 647 for a backup after a disaster. Its bounds of voided rows cover all shards.
-- The history check accepts a stale mark after a forced restore, and two refusals with code 36. [A second reader](check-schedules-and-allowances.md) has narrowed them, and found two still too wide.
+- After a forced restore, the history check lets a marked read of one replica of a table with a queue lack any insert, [not only queued ones](check-last-identity-fixes.md).
+- `TestReinstatedFinishedDeleteHoldsMergedParts` repeats its `DELETE` before it counts, so it [accepts rows that have returned](check-documented-losses.md).
 - `listShardIDs` in `test/ingest` allows stale reads. The drill only warns of an `ALTER` that is pending in a shard.
 - `TestFromPartsKeepsOneCopyOfReloadedRows` waits for one rename, and `TestReplacePartition/interruption` repeats its statement. A second reader found both as strict as before.

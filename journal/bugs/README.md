@@ -107,6 +107,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-522](LOSS-522.md): system.streams showed the offsets of another stream under the name of a view
 - [LOSS-566](LOSS-566.md): One row with large defaults makes its table unreadable
 - [LOSS-567](LOSS-567.md): A TTL expires a row whose default has exceeded the limits
+- [LOSS-811](LOSS-811.md): A `read-write` user could give up the messages of a Kafka view
+- [LOSS-870](LOSS-870.md): A moved stream hid its lost start
 
 ## Doubled rows and wrong answers
 
@@ -220,8 +222,12 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-205](WRONG-205.md): A DELETE silently kept a row for which its condition fails
 - [WRONG-206](WRONG-206.md): Results that lacked rows after a forced restore were not marked
 - [WRONG-207](WRONG-207.md): An old disk replayed a discarded insert
+- [WRONG-209](WRONG-209.md): A retry without a token was doubled after MODIFY COLUMN
+- [WRONG-211](WRONG-211.md): Two shards stored the same offsets, and results had no mark
 - [WRONG-213](WRONG-213.md): An insert of unknown outcome appeared hours later
+- [WRONG-214](WRONG-214.md): A leader of v0.3 forced a restore without asking
 - [WRONG-215](WRONG-215.md): A SummingMergeTree shows or omits a key with zero sums, depending on the plan
+- [WRONG-216](WRONG-216.md): SELECT * lacked a column that was just added
 - [WRONG-300](WRONG-300.md): Ten causes of wrong SQL answers
 - [WRONG-301](WRONG-301.md): Views were accepted that depend on the batches, or whose rows the target cannot store
 - [WRONG-302](WRONG-302.md): A column of anyLast returned older values
@@ -240,7 +246,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-401](WRONG-401.md): A replica on an old disk served expired rows, or never served again
 - [WRONG-403](WRONG-403.md): An insert committed behind a finished expiry, and replicas then differed
 - [WRONG-406](WRONG-406.md): Settings of a subquery were accepted and ignored
-- [WRONG-450](WRONG-450.md): A finished DELETE that a second forced catalog brings back skips merged files
+- [WRONG-450](WRONG-450.md): A finished DELETE that a second forced catalog brought back skipped merged files
 - [WRONG-470](WRONG-470.md): The retry of INSERT ... SELECT with states of sets was refused, or stored again
 - [WRONG-511](WRONG-511.md): Copies from a restored table returned deleted rows
 - [WRONG-520](WRONG-520.md): While builds were mixed, the retry of INSERT ... SELECT with states was stored twice
@@ -262,7 +268,26 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-680](WRONG-680.md): A retry doubles the rows that a replaced view of a Null table has queued
 - [WRONG-681](WRONG-681.md): A copy that has applied only the last DELETE returns the rows of an earlier one
 - [WRONG-690](WRONG-690.md): A held insert without a copy stopped counting when its replica went down
+- [WRONG-745](WRONG-745.md): After the insert queue was disabled, reads lacked the inserts that salvage returned to it
+- [WRONG-746](WRONG-746.md): A read of one replica was not marked after another shard had given up inserts for it
+- [WRONG-800](WRONG-800.md): An aggregation that spills one large group omits rows
+- [WRONG-801](WRONG-801.md): A dictionary whose source has now() in WITH FILL or LIMIT is cached
+- [WRONG-813](WRONG-813.md): `lag` and `lead` converted their default in UTC
+- [WRONG-815](WRONG-815.md): A stale read of rejected inserts returned the rows of the table
+- [WRONG-820](WRONG-820.md): The repair of a dropped partition stored values in other columns
+- [WRONG-821](WRONG-821.md): The replacement of a table by a restored one returned deleted rows
+- [WRONG-822](WRONG-822.md): A backup during SUSPEND RESTORED DELETES was restored with deleted rows and a healthy status
+- [WRONG-823](WRONG-823.md): A restore from a read-only destination returned rows that its own cluster had deleted
+- [WRONG-824](WRONG-824.md): The check of copies missed a DELETE after a restore had repeated an archive
+- [WRONG-825](WRONG-825.md): The counted inserts of a backup were not those of its position
+- [WRONG-826](WRONG-826.md): A backup lost the refusals that follow the loss of all journals
 - [WRONG-840](WRONG-840.md): A stale read of an abandoned branch counted a moved token twice
+- [WRONG-871](WRONG-871.md): `salvage replay --all` doubled the rows of a view
+- [WRONG-895](WRONG-895.md): A lagging node read a stored table as the Null table that had its name
+- [WRONG-910](WRONG-910.md): Two backups loaded an insert and its retry of uncertain age
+- [WRONG-911](WRONG-911.md): Further replacements by a restored copy returned deleted rows
+- [WRONG-913](WRONG-913.md): A table that was not restored returns deleted rows when it replaces another
+- [WRONG-943](WRONG-943.md): A stale read of an old disk counts a resent batch twice
 
 ## Crashes and failed guards
 
@@ -291,6 +316,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [CRASH-21](CRASH-21.md): A candidate that counted as empty cut its applied entries
 - [CRASH-22](CRASH-22.md): `ATTACH BACKUP` crashed a node whose cluster file lacked a shard
 - [CRASH-202](CRASH-202.md): Values remain on the disks after an erasure is done
+- [CRASH-203](CRASH-203.md): The memory of a query far exceeds its account
 - [CRASH-300](CRASH-300.md): Unfinished deletes exhausted the memory of all replicas
 - [CRASH-301](CRASH-301.md): After a long history of DDL, no node could restart within its memory
 - [CRASH-302](CRASH-302.md): One unreadable pack keeps its node from starting
@@ -299,6 +325,12 @@ A class is that of the first report. A bug with several causes can have several 
 - [CRASH-408](CRASH-408.md): The registration of a replaced node ended its successor
 - [CRASH-475](CRASH-475.md): RESTORE after many finished deletes ended all three replicas
 - [CRASH-651](CRASH-651.md): The drill's generators ran out of memory when the cluster fell behind
+- [CRASH-730](CRASH-730.md): A node panics if its journal rotates while no file descriptor is free
+- [CRASH-791](CRASH-791.md): A flood of long queries exhausts the memory of a node
+- [CRASH-792](CRASH-792.md): One row with a huge sort key ends its node
+- [CRASH-816](CRASH-816.md): A paused replica kept the condition of a failed `DELETE`, unreported
+- [CRASH-817](CRASH-817.md): The log and the status kept a value of an erased row
+- [CRASH-819](CRASH-819.md): On a very small disk, the journal had no space for a flush
 
 ## Work that stopped
 
@@ -352,15 +384,18 @@ A class is that of the first report. A bug with several causes can have several 
 - [late-append-after-handover](../late-append-after-handover.md): A late append undid a handover
 - [HANG-200](HANG-200.md): A flood of queries stops inserts
 - [HANG-201](HANG-201.md): The simulated operator omitted the flag that the status named
+- [HANG-203](HANG-203.md): With one replica down, the source of a view refused DELETE and drops
+- [HANG-205](HANG-205.md): A read of one replica and FREEZE failed while another shard was down
 - [HANG-207](HANG-207.md): Exports delay inserts, and overload refuses the queries of DDL
+- [HANG-208](HANG-208.md): Idle dictionaries keep memory, and concurrent queries each load one
 - [HANG-300](HANG-300.md): Queries with long IN lists stop inserts
 - [HANG-301](HANG-301.md): A large aggregation waits for one frozen replica without a timeout
 - [HANG-302](HANG-302.md): Concurrent inserts into a Null table deadlock on memory
 - [HANG-303](HANG-303.md): The insert queue is never delivered, and every query of its table fails
-- [HANG-304](HANG-304.md): No delete finishes while further ones arrive
+- [HANG-304](HANG-304.md): No delete finished while further ones arrived
 - [HANG-305](HANG-305.md): After one failed read, sync or open, no delete of the table finishes
 - [HANG-306](HANG-306.md): A merge fills the disks to 0 bytes, again and again
-- [HANG-307](HANG-307.md): With 100 views a DELETE never succeeds, and its attempts stop inserts
+- [HANG-307](HANG-307.md): With 100 views a DELETE never succeeded, and its attempts stopped inserts
 - [HANG-308](HANG-308.md): If shard 1 dies during a drop, the other shards refuse inserts until it returns
 - [HANG-309](HANG-309.md): Brief throttling restarted the upload of a whole shard
 - [HANG-310](HANG-310.md): DISTINCT on many shards does not spill, and a large aggregation needs skipped shards
@@ -383,7 +418,15 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-711](HANG-711.md): An overload of long reports holds up lookups, and ends in timeouts
 - [HANG-712](HANG-712.md): The coordinator's own steps delay its inserts
 - [HANG-720](HANG-720.md): In a flood beside a drain, most admitted queries exceed their client's timeout
-- [HANG-721](HANG-721.md): An `OPTIMIZE` does not end after a forced restore on starved cores
+- [HANG-721](HANG-721.md): `OPTIMIZE` waited for a replica that was assumed lost
+- [HANG-760](HANG-760.md): The TTL dropped no part while deletes kept arriving
+- [HANG-775](HANG-775.md): Thousands of tables elected no leader after a restart
+- [HANG-776](HANG-776.md): The search for keys of dropped tables kept a coordinator busy
+- [HANG-777](HANG-777.md): A seal, or the operations of a long history, exceeded a log entry
+- [HANG-793](HANG-793.md): A large insert with a priority times out beside queries
+- [HANG-810](HANG-810.md): With 200,000 partitions, a rebuild takes quadratic time and an election may never end
+- [HANG-812](HANG-812.md): A large batch of a Kafka producer counted as a bad message
+- [HANG-941](HANG-941.md): On starved cores, no DDL succeeds
 
 ## Other broken promises
 
@@ -433,11 +476,14 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-62](OTHER-62.md): A dry run beside an election took the registry for that of a clone
 - [killed-ddl](../killed-ddl.md): A killed DDL statement got a retryable code
 - [OTHER-200](OTHER-200.md): After a DELETE, RESTORE refused a view that took inserts during its backup
+- [OTHER-203](OTHER-203.md): A mistyped partition ID published the rows that it should omit
+- [OTHER-204](OTHER-204.md): Status did not name the barrier of an upgrade
+- [OTHER-205](OTHER-205.md): ATTACH BACKUP of a partition that the backup lacks succeeded
 - [OTHER-300](OTHER-300.md): An insert into a Null table with two views is never queued
 - [OTHER-301](OTHER-301.md): Identical retries of restored inserts were refused, or kept as rejected
 - [OTHER-302](OTHER-302.md): Neither CHECK TABLE nor the scrub checks a pack's table of contents
 - [OTHER-303](OTHER-303.md): Without a registry, a missed drop or replacement refuses reads
-- [OTHER-304](OTHER-304.md): A node cannot move to an address that replace-node has retired
+- [OTHER-304](OTHER-304.md): A node could not move to an address that replace-node has retired
 - [OTHER-305](OTHER-305.md): A Kafka quota was reported as a protocol error
 - [OTHER-402](OTHER-402.md): ATTACH BACKUP refused a backup that never left the node
 - [OTHER-405](OTHER-405.md): Two valid statements got permanent errors
@@ -450,6 +496,10 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-533](OTHER-533.md): Views with a constant 0, a CAST or an ifNull of a sum were refused
 - [OTHER-534](OTHER-534.md): Beside a refused view, an ALTER could add a wrong column, and not drop one
 - [OTHER-577](OTHER-577.md): An input table refused an added default that reads another column
+- [OTHER-814](OTHER-814.md): After one failed unlink, the files of a dropped table stayed until a restart
+- [OTHER-818](OTHER-818.md): A failing query log lowered the health only under steady queries
+- [OTHER-912](OTHER-912.md): The check of copied positions refused the asterisk of another table
+- [OTHER-920](OTHER-920.md): `SYSTEM SYNC REPLICA` failed for files that were held for a moment
 
 ## Faulty checks
 
@@ -479,11 +529,16 @@ A class is that of the first report. A bug with several causes can have several 
 - [TEST-202](TEST-202.md): The oracle took empty disks for old ones
 - [TEST-203](TEST-203.md): The oracle's allowances were wider than the documented exceptions
 - [TEST-204](TEST-204.md): The history check excused too much after a void
+- [TEST-207](TEST-207.md): The catalog's simulator had allowances that were too wide
 - [TEST-208](TEST-208.md): Six checks had been loosened
 - [TEST-476](TEST-476.md): The copy of a paused process exited instead of the original
 - [TEST-692](TEST-692.md): The Kafka drill failed while its consumers read a held batch again
 - [TEST-693](TEST-693.md): The history check did not end beside inserts that a void had held
 - [TEST-722](TEST-722.md): The count of probes depended on one tick
+- [TEST-790](TEST-790.md): One query of an exchange test had too few states
+- [TEST-914](TEST-914.md): The test of a throttled piece counted a correct retry
+- [TEST-940](TEST-940.md): Three scenarios no longer reached their rules with every seed
+- [TEST-942](TEST-942.md): A test assumed that the TTL drops all its inserts as whole parts
 
 ## Suspected faults
 
@@ -498,4 +553,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [LEAD-20](LEAD-20.md): Three of 200,000 schedules failed after force flags
 - [LEAD-21](LEAD-21.md): A merge could include expired rows after a forced restore
 - [LEAD-23](LEAD-23.md): A snapshot made an intact disk look old
+- [LEAD-200](LEAD-200.md): A view counted 20 inserts twice after two forks and a replay
 - [LEAD-201](LEAD-201.md): A stalled leader could start an expiry after a change of the TTL
+- [LEAD-203](LEAD-203.md): After a wrong clock, a shard of an abandoned `ADD SHARDS` kept its parts
+- [LEAD-204](LEAD-204.md): A second forced restore could return expired rows
+- [LEAD-209](LEAD-209.md): Wrong passwords could starve the first login of a user

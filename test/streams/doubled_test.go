@@ -13,19 +13,38 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
-// The first forced restore gives up a batch, which the producer sends to another shard. The second adopts the disk that has it.
-func TestDoubledOffsetsMarkResultsUntilSkip(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, 2)
+// resendLostBatch lets a forced restore give up a batch of shard 1, which the producer then sends to shard 2.
+// oldDirectory is a copy of the disk of holder with that batch.
+func (f *fixture) resendLostBatch() (holder *clustertest.Node, oldDirectory string) {
+	f.t.Helper()
 	f.query("ALTER TABLE events MOVE STREAM 's' TO SHARD 1")
 	f.save("s", 0, 10)
-	holder, oldDirectory := f.forkWithout(func() { f.save("s", 10, 20) }, ""), t.TempDir()
-	require.NoError(t, errors.Join(os.CopyFS(oldDirectory, os.DirFS(holder.DataDirectory)), holder.Erase()))
+	holder, oldDirectory = f.forkWithout(func() { f.save("s", 10, 20) }, ""), f.t.TempDir()
+	require.NoError(f.t, errors.Join(os.CopyFS(oldDirectory, os.DirFS(holder.DataDirectory)), holder.Erase()))
 	f.startNodes(holder)
 	f.waitUntilHealthy()
 	f.query("ALTER TABLE events MOVE STREAM 's' TO SHARD 2")
 	f.save("s", 10, 20)
+	return holder, oldDirectory
+}
 
+// WRONG-943. A count of 20, or a refusal, is correct.
+func TestExpectedFailureStaleReadOfOldDiskCountsResentBatchTwice(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 2)
+	holder, oldDirectory := f.resendLostBatch()
+	killNodes(f.listReplicas(1)...)
+	require.NoError(t, errors.Join(holder.Erase(), os.CopyFS(holder.DataDirectory, os.DirFS(oldDirectory))))
+	f.wipeRegistry()
+	f.startNodes(holder)
+	holder.WaitForResult(t, "SELECT count() FROM events", "30")
+}
+
+// The second forced restore adopts the disk that has the first copy of the batch.
+func TestDoubledOffsetsMarkResultsUntilSkip(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 2)
+	holder, oldDirectory := f.resendLostBatch()
 	replicas := f.listReplicas(1)
 	killNodes(replicas...)
 	require.NoError(t, errors.Join(holder.Erase(), os.CopyFS(holder.DataDirectory, os.DirFS(oldDirectory)), replicas[1].Erase(), replicas[2].Erase()))
