@@ -84,11 +84,11 @@ type Block struct {
 	SourceIndex uint64 `cbor:"61,keyasint,omitempty"`
 	// TokenID, if not zero, limits a lookup to the inserts of which an attempt had that insert_fallback_token.
 	TokenID schema.BlockID `cbor:"30,keyasint,omitzero"`
-	// IsTokenLookup says that the block finds only attempts with its own insert_fallback_token, so it is no new, equal insert.
-	IsTokenLookup bool `cbor:"110,keyasint,omitempty"`
 	// BeforeFenceVersion, if not 0, limits a lookup to the inserts from before the fence of that table version. A shard knows only
 	// the clock of its last fence, so the lookup finds nothing after a later one. It needs cluster format version 5.
 	BeforeFenceVersion uint64 `cbor:"126,keyasint,omitempty"`
+	// IsTokenLookup says that the block finds only attempts with its own insert_fallback_token, so it is no new, equal insert.
+	IsTokenLookup bool `cbor:"110,keyasint,omitempty"`
 	// IsFromFile marks a batch of a stream that a salvage or a backup offers. SourcePosition is that of such a file, or zero.
 	IsFromFile     bool     `cbor:"70,keyasint,omitempty"`
 	SourcePosition Position `cbor:"71,keyasint,omitzero"`
@@ -96,10 +96,10 @@ type Block struct {
 	CheckedPosition Position `cbor:"73,keyasint,omitzero"`
 	// IsPartial says that those files lack partitions of the batch which no drop has removed. The leader gets it only with the commit.
 	IsPartial bool `cbor:"-"`
-	// SourceEndOffset, if not 0, is the end of the stream at its source. The leader keeps it in memory, as a measure of the lag.
-	SourceEndOffset uint64 `cbor:"72,keyasint,omitempty"`
 	// FollowsStart marks a producer's batch that begins above the start of its stream, so that it must not be the first to be logged.
 	FollowsStart bool `cbor:"125,keyasint,omitempty"`
+	// SourceEndOffset, if not 0, is the end of the stream at its source. The leader keeps it in memory, as a measure of the lag.
+	SourceEndOffset uint64 `cbor:"72,keyasint,omitempty"`
 }
 
 // OriginRule says what a replayed block does if an equal insert with another schema.InsertKeys.OriginID has its generation.
