@@ -500,6 +500,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-818](OTHER-818.md): A failing query log lowered the health only under steady queries
 - [OTHER-912](OTHER-912.md): The check of copied positions refused the asterisk of another table
 - [OTHER-920](OTHER-920.md): `SYSTEM SYNC REPLICA` failed for files that were held for a moment
+- [OTHER-944](OTHER-944.md): The end of a delete interrupts ATTACH BACKUP
 
 ## Faulty checks
 
