@@ -21,7 +21,7 @@
 | With a replica behind, writes resume after 2.2 to 2.6 s on 120 machines, against 0.9 to 1.3 s in v0.4. The checkpoint explains about 0.4 s, and the rest is not traced. | [LOSS-207](bugs/LOSS-207.md), [the runs](time-tables.md#81409328-against-2788604b) |
 | No history runs the default guard of drops, and none accepts a drop beside a dead shard without lifting it. | [LOSS-310](bugs/LOSS-310.md) |
 | Each check of the fixes ends with leads that nobody has tried. | [Stored expressions](check-stored-expressions.md), [rollups](check-proven-rollups.md), [backups](check-backups.md), [inputs](check-queue-and-inputs.md), [salvage](check-evidence-and-salvage.md), [allowances](check-schedules-and-allowances.md), [late fixes](check-late-fixes.md) |
-| Only their authors have checked these fixes, and the changed scripts of two scenarios. | WRONG-575, WRONG-576, OTHER-577, LOSS-566, LOSS-567, WRONG-568, WRONG-680, WRONG-681, HANG-682, WRONG-690, HANG-691, HANG-710, HANG-720, HANG-775, CRASH-819, TEST-942, the test change of OTHER-944, remainders of several blocks in LOSS-68; `void-after-withdrawn-dequeue`, `attachPartitions` |
+| Only their authors have checked these fixes, and the changed scripts of two scenarios. | WRONG-575, WRONG-576, OTHER-577, LOSS-566, LOSS-567, WRONG-568, WRONG-680, WRONG-681, HANG-682, WRONG-690, HANG-691, HANG-710, HANG-720, HANG-775, CRASH-819, the node's own record of a remainder in LOSS-68; `void-after-withdrawn-dequeue`, `attachPartitions` |
 | A `read-write` user can consume the offsets of a Kafka view with `insert_stream`, and a memory limit may count as a bad message. A bucket with Object Lock may refuse every `BACKUP`. | By reading; not tried |
 | The scenario `unmeasured-slow-disks` fails with seed 6300001, and did so before the early commits. | One of 300 seeds; not traced |
 | `CHECK TABLE` once returned 0 in a long history on a shared disk, which was not reproduced. | Seed 2803002 |

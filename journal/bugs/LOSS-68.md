@@ -45,6 +45,12 @@ A third test repeated a failed `Flush`, which begins a new insert, and saved 600
 **Cost.** A batch that keeps sending blocks makes those calls every 20 ms. After a cut or an abort, a retry with fewer rows or another first row gets code 117 until the entry is evicted, also in a stream.
 `TestLargeRemainderIsRefusedAfterCrashDuringFrequentFlushes` fails without the fix. `TestExpectedFailureRemainderWithEqualFirstRowIsSaved` shows what is open.
 
+A fourth test found three cases:
+
+- **A regression, fixed.** A node that had received only a remainder recorded it as the first attempt, and refused the whole batch. It now waits for the replicas' counts at the first block (`TestAbortedRemainderDoesNotBlockWholeRetry`). Before finalization it has none.
+- **A loss, open.** Only the largest attempt is recorded. If that was complete, the rules for an interrupted retry do not apply: 500 of 1,000 rows. A flag for any later start was not tried, because a corrected batch with fewer rows must stay acceptable.
+- **A refusal, open.** A node keeps its entry of an aborted batch when another node saves the retry.
+
 ## Why the server cannot close it
 
 Let a batch consist of the flushed block A and the last block B. If the connection is reset before any node reads A, the cluster receives only B, exactly as from a program whose batch is B.

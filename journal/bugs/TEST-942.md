@@ -7,4 +7,4 @@ In each failure, the refused retries were as many as the dropped parts. The buil
 
 **Wrong guess.** A node or the shard seemed to lack `REMOVE TTL` after the restart. But a refusal had preceded a duplicate.
 
-**Fix.** The test stops merges, and so the TTL, until its first inserts have ended. Its assertions are unchanged. It passed 72 of 72 runs on starved cores.
+**Fix.** The test stops merges, and so the TTL, until its first inserts have ended. Its assertions are unchanged. A second reader accepted it. It passed 72 of 72 runs on starved cores.

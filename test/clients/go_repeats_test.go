@@ -234,6 +234,36 @@ func TestRemainderWithSeveralBlocksIsRefused(t *testing.T) {
 	expectSum(t, nodes[1], 4)
 }
 
+// The node that has received only the remainder must not take it for the first attempt.
+func TestAbortedRemainderDoesNotBlockWholeRetry(t *testing.T) {
+	t.Parallel()
+	nodes, ctx := clustertest.Start(t, localcluster.Options{}).Nodes, withToken(t.Context(), 0)
+	for _, node := range nodes {
+		createWritableTable(t, node, "MergeTree")
+	}
+	prepareFlushedBatch(ctx, t, nodes[0], []int{3, 1})
+	waitForRecordedFlush(ctx, t, nodes[1])
+	nodes[0].Kill()
+	remainder := prepareFlushedBatch(ctx, t, nodes[1], nil)
+	require.NoError(t, errors.Join(remainder.Append(uint8(2)), remainder.Flush()))
+	time.Sleep(300 * time.Millisecond) // No response shows that the node has read the block.
+	require.NoError(t, remainder.Abort())
+	clustertest.WaitUntil(t, "the whole batch is saved", func() error { return prepareFlushedBatch(ctx, t, nodes[1], []int{3, 1}).Send() })
+	expectSum(t, nodes[1], 4)
+}
+
+// Only the largest attempt is recorded, and that one was complete. Code 117 is correct for the last.
+func TestExpectedFailureCompleteAttemptHidesInterruptedRetry(t *testing.T) {
+	t.Parallel()
+	nodes, restoreTable := startWipedTable(t)
+	ctx := withToken(t.Context(), 0)
+	expectCode(t, prepareFlushedBatch(ctx, t, nodes[0], []int{3, 1}).Send(), errcode.TableIsReadOnly)
+	restoreTable()
+	require.NoError(t, prepareFlushedBatch(ctx, t, nodes[0], []int{2, 0}).Abort())
+	require.NoError(t, prepareFlushedBatch(ctx, t, nodes[0], []int{1, 1}).Send())
+	expectSum(t, nodes[0], 2)
+}
+
 // The remainder has at least as many rows as the interrupted attempt, which never pauses between its blocks.
 func TestLargeRemainderIsRefusedAfterCrashDuringFrequentFlushes(t *testing.T) {
 	t.Parallel()

@@ -124,12 +124,18 @@ func (b *sharedBatch) stopFlushTimer() {
 	}
 }
 
+// isRemainder reports whether counts lack the first row of an interrupted attempt that the replicas have recorded.
+func (b *sharedBatch) isRemainder(counts batchCounts) bool {
+	if b == nil {
+		return false
+	}
+	<-b.readDone
+	return counts.lacksFirstRowOf(b.earlier)
+}
+
 // recordCounts omits a remainder, which would hide the earlier attempt if a replica lacks that.
 func (b *sharedBatch) recordCounts(counts batchCounts) {
-	if counts.RowCount == 0 {
-		return
-	}
-	if <-b.readDone; !counts.lacksFirstRowOf(b.earlier) {
+	if counts.RowCount > 0 && !b.isRemainder(counts) {
 		b.isRecorded.Store(true)
 		b.callReplicas(&sharedBatchRequest{Key: b.key, Counts: counts})
 	}

@@ -384,6 +384,9 @@ func (s *statement) recordBatchCounts() error {
 	if s.batchKey == nil {
 		return nil
 	}
+	if s.sharedBatch.isRemainder(s.batchCounts) { // Its record would refuse the whole batch.
+		return s.sharedBatch.checkCounts(s.batchCounts)
+	}
 	return cmp.Or(s.server.unconfirmedBatches.addAttempt(*s.batchKey, s.batchCounts), s.sharedBatch.checkCounts(s.batchCounts))
 }
 
