@@ -9,6 +9,7 @@
 | **LOSS-20 and LOSS-202 can fork a shard.** A check has rejected their arguments, and the narrow waits that it proposes are not built. Nor are its refusals for WRONG-81, asynchronous retries across builds, WRONG-210 after a rename, and CRASH-200. | [The verdicts](unfixable-cases.md) |
 | No attempt: the remainders of LOSS-208, LOSS-212 and WRONG-201, old dictionaries in CRASH-202, WRONG-913, WRONG-943, OTHER-944, OTHER-40, TEST-04, HANG-22 and HANG-05. Attempts failed for HANG-203, OTHER-09, WRONG-20 and the symbol tables of CRASH-202. | [The table](documented-losses.md), [known issues](../docs/known-issues.md) |
 | **No run with mixed faults has lasted an hour.** The longest stopped after 46 minutes, when starved cores let no DDL succeed. It has eight untraced stale marks, and its memory and descriptors did not return to their first level. | [The run](mixed-faults.md), [HANG-941](bugs/HANG-941.md) |
+| **A history of 84736509 ended `DEGRADED`, with exact rows.** After an old disk, one replica held a `salvage-detached` file of a table with streams, deletes and detaches. It is not traced. The checker also reported four marked reads of one replica beside a killed shard, which is the exception of [HANG-205](bugs/HANG-205.md). Seed 94231 stopped without a verdict, in the documented wait after an old disk and a power loss. | The external checker, seed 95347, 240 s. Seed 93117 passed at fcd24db9. |
 | Descriptors have no budget. A failed activation of a part, or a full journal, ends the node. | [File ownership](file-ownership.md) |
 | **In a flood beside a drain on 120 machines, most admitted queries exceed their client's timeout,** and refusals outlast it by up to 20 s. Inserts are safe. | [HANG-720](bugs/HANG-720.md) |
 | 64 long reports block lookups. | [HANG-711](bugs/HANG-711.md) |

@@ -128,10 +128,12 @@ func TestMarkerOfDiscardIsStoredWithKeysOfAllReplicas(t *testing.T) {
 	f.omitRemainder()
 	heldPaths, err := filepath.Glob(filepath.Join(f.Nodes[1].DataDirectory, "*", "*", "detached", "*"))
 	require.NoError(t, err)
-	if len(heldPaths) != 1 {
-		t.Fatalf("detached files %v, expected one", heldPaths)
+	if heldPaths == nil {
+		t.Fatal("the second replica has no detached file")
 	}
-	require.NoError(t, os.Remove(heldPaths[0]))
+	for _, path := range heldPaths { // It can have both its own file and the copy of a peer's.
+		require.NoError(t, os.RemoveAll(path))
+	}
 	f.requireCommand("salvage discard --all", 0, "Given up: 1 insert")
 	require.NoError(t, os.Remove(findDiscardLists(t, f.Nodes[0])[0]))
 	f.startWithOldDisk(f.Nodes[2], oldDirectory)
