@@ -267,7 +267,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	inserts, err := ingest.New(ingest.Config{NodeName: n.Name, Shard: n.own.Shard, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards, Streams: shards,
 		ReadShardSize: shards.ReadSize, LookUpFormerHomes: shards.LookUpFormerHomes, QueueShards: shards, CheckHead: n.host.CheckHead,
 		FormatVersion: n.host.GetFormatVersion, FindTable: findTable, Catalog: tables, MayHaveOlderInserts: n.host.MayHaveOlderInserts(), ApplyDiskReserve: n.host.ApplyDiskReserve,
-		SpillDirectory: filepath.Join(n.DataDirectory, "tmp", "ingest"), CheckViews: view.CheckRows, MemoryBytes: budget.ingestBytes,
+		SpillDirectory: filepath.Join(n.DataDirectory, "tmp", "ingest"), RepeatRemoval: n.host.RepeatRemoval, CheckViews: view.CheckRows, MemoryBytes: budget.ingestBytes,
 		CheckRestoredDeletes: func(ctx context.Context, table *schema.Table, rows *column.Block) error {
 			return statements.CheckRestoredDeletes(ctx, table, rows)
 		}})

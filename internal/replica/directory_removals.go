@@ -9,9 +9,9 @@ import (
 
 const directoryRemovalRetryDelay = time.Second
 
-// repeatRemoval calls remove, which has failed for the directory at path, until it succeeds. Nothing else owns that directory any more.
+// RepeatRemoval calls remove, which has failed for the directory at path, until it succeeds. Nothing else owns that directory any more.
 // Concurrent calls for one path share one retry.
-func (h *Host) repeatRemoval(path string, remove func(context.Context) error) {
+func (h *Host) RepeatRemoval(path string, remove func(context.Context) error) {
 	if _, isRunning := h.repeatedRemovals.LoadOrStore(path, true); isRunning {
 		return
 	}

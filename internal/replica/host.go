@@ -123,7 +123,7 @@ type Host struct {
 	format    formatState
 
 	workFailures     workFailures // It has its own mutex.
-	repeatedRemovals sync.Map     // The paths of repeatRemoval.
+	repeatedRemovals sync.Map     // The paths of RepeatRemoval.
 
 	lock     io.Closer
 	journal  *journal.Store
@@ -298,7 +298,7 @@ func (h *Host) RemoveGroup(tableUUID string) error {
 	}
 	err := h.deleteReplica(tableUUID)
 	if err != nil { // ListGroups no longer has the table, so the caller does not repeat this call.
-		h.repeatRemoval(h.getPath(tablesDirectory, tableUUID), func(context.Context) error {
+		h.RepeatRemoval(h.getPath(tablesDirectory, tableUUID), func(context.Context) error {
 			if !h.lifecycleMutex.TryLock() { // Close holds it while it waits for this task.
 				return errors.New("another replica is starting or stopping")
 			}

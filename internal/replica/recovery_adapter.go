@@ -28,7 +28,7 @@ func createRecoveryConfig(g *group) recovery.Config {
 		ID: g.id, Replica: h.node.Replica, NodeNames: h.names, Group: recoveryGroup{g}, Machine: g.machine, Blocks: g.journal,
 		Files: recoveryFiles{g}, FS: g.files.FS, Shards: h.config.Shards, PeerClient: h.config.PeerClient, MergeBudget: h.merges.memory, Logger: g.logger,
 		SpoolMemory: &h.spoolMemory, ReportDelivery: g.reportDelivery, ReportReview: func(err error) { g.workFailures.record(reviewWork, err) },
-		RepeatRemoval: h.repeatRemoval, ReportFailedDefault: g.reportFailedDefault, FormatVersion: h.GetFormatVersion, DiscardListPath: g.files.GetPath(discardListFile),
+		RepeatRemoval: h.RepeatRemoval, ReportFailedDefault: g.reportFailedDefault, FormatVersion: h.GetFormatVersion, DiscardListPath: g.files.GetPath(discardListFile),
 		SalvageDirectory: g.files.GetPath(partstore.SalvageDirectory), DetachedDirectory: g.files.GetPath(partstore.DetachedDirectory), ShadowDirectory: h.getPath(shadowDirectory),
 	}
 }

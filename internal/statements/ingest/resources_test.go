@@ -2,7 +2,9 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"io"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -193,6 +195,27 @@ func TestSpillFilesRespectDiskReserve(t *testing.T) {
 	spilled.Abort()
 	if _, err := loadInput(t, service, "Native", data); !errcode.Is(err, errcode.TooFewLiveReplicas) {
 		t.Errorf("write of a run: error %v, expected the refusal of the disk", err)
+	}
+}
+
+func TestFailedRemovalOfSpillDirectoryIsRepeated(t *testing.T) {
+	service := newFixture(t, smallMemoryBytes).follower
+	var repeatedRemovals []func(context.Context) error
+	service.config.RepeatRemoval = func(_ string, remove func(context.Context) error) {
+		repeatedRemovals = append(repeatedRemovals, remove)
+	}
+	spilled, err := loadInput(t, service, "Native", strings.Repeat(encodeNames(t, "String", repeatValue(1000, 100)), 50))
+	require.NoError(t, err)
+	parent := service.config.SpillDirectory
+	require.NoError(t, errors.Join(os.Rename(parent, parent+".moved"), os.WriteFile(parent, nil, 0o600))) // The removal gets ENOTDIR.
+	spilled.Abort()
+	require.NoError(t, errors.Join(os.Remove(parent), os.Rename(parent+".moved", parent)))
+	if len(repeatedRemovals) != 1 {
+		t.Fatalf("%d removals are repeated, expected 1", len(repeatedRemovals))
+	}
+	require.NoError(t, repeatedRemovals[0](t.Context()))
+	if entries, err := os.ReadDir(parent); err != nil || len(entries) > 0 {
+		t.Errorf("the spill directory has %v, with the error %v; expected nothing", entries, err)
 	}
 }
 

@@ -135,6 +135,8 @@ type Config struct {
 	MayHaveOlderInserts bool
 	// SpillDirectory holds the temporary files of large inserts. New empties it.
 	SpillDirectory string
+	// RepeatRemoval, if not nil, takes the directory of an insert that could not be deleted, and calls remove until it succeeds.
+	RepeatRemoval func(path string, remove func(context.Context) error)
 	// ApplyDiskReserve, if not nil, wraps each of those files, so that its writes fail before the disk is full.
 	ApplyDiskReserve func(vfs.File) vfs.File
 	// MemoryBytes is the size of the rows in flight above which inserts wait or spill.

@@ -35,7 +35,8 @@ type spill struct {
 	// referenceCount counts the insert, and each merged result that a replica is still receiving.
 	referenceCount atomic.Int32
 	// writeError says that rows were discarded because a run could not be written. The insert can then succeed only as a duplicate.
-	writeError error
+	writeError    error
+	repeatRemoval func(path string, remove func(context.Context) error) // Config.RepeatRemoval.
 }
 
 // run is a part file with some of an insert's rows of one partition.
@@ -50,8 +51,8 @@ func (s *spill) makePath() string {
 }
 
 func (s *spill) release() {
-	if s.referenceCount.Add(-1) == 0 {
-		_ = os.RemoveAll(s.directory) // The next start removes what is left.
+	if s.referenceCount.Add(-1) == 0 && os.RemoveAll(s.directory) != nil && s.repeatRemoval != nil {
+		s.repeatRemoval(s.directory, func(context.Context) error { return os.RemoveAll(s.directory) })
 	}
 }
 
@@ -102,7 +103,7 @@ func (i *Insert) spillRuns(shouldFreeMemory bool) error {
 		return err
 	}
 	if i.spill == nil {
-		i.spill = &spill{}
+		i.spill = &spill{repeatRemoval: i.service.config.RepeatRemoval}
 		i.spill.referenceCount.Store(1)
 	}
 	if i.spill.writeError == nil {

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -217,7 +216,7 @@ func (s *Store) releaseSpans(spans []*span) {
 	}
 	s.mutex.Unlock()
 	for _, file := range unused {
-		if err := errors.Join(file.Close(), s.config.FS.Remove(file.Path())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := errors.Join(file.Close(), s.removeFile(file.Path())); err != nil {
 			s.config.Logger.Warn("remove the states of a projection", "error", err)
 		}
 	}

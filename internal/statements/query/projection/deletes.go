@@ -8,7 +8,8 @@ import (
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
-// RemoveOutdatedStates deletes the spans of a table that do not match its present rows. They can have values of deleted rows.
+// RemoveOutdatedStates deletes the spans of a table that do not match its present rows. They can have values of deleted rows,
+// so it fails while one of their files cannot be removed.
 func (s *Store) RemoveOutdatedStates(ctx context.Context, tableUUID string) error {
 	select {
 	case s.buildSlot <- struct{}{}:
@@ -39,5 +40,5 @@ func (s *Store) RemoveOutdatedStates(ctx context.Context, tableUUID string) erro
 			s.releaseSpans(acquired.spans)
 		}
 	}
-	return nil
+	return s.repeatRemovals(tableUUID)
 }

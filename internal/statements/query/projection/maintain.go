@@ -49,7 +49,7 @@ func (s *Store) Run(ctx context.Context, reportResult func(error)) {
 		if errcode.Is(err, errcode.AllReplicasAreStale) || errcode.Is(err, errcode.TableIsReadOnly) { // It waits for its replica, which has its own status.
 			err = nil
 		}
-		if reportResult(err); isPending {
+		if reportResult(cmp.Or(s.repeatRemovals(""), err)); isPending {
 			continue
 		}
 		select {

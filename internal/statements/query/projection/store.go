@@ -50,6 +50,7 @@ type Store struct {
 	// uncoveredFileCount is the sum over the reads since the start of the last round. demand gets an element when it reaches demandFileCount.
 	uncoveredFileCount atomic.Int64
 	demand             chan struct{}
+	unremovedPaths     sync.Map // See removeFile.
 
 	mutex  sync.Mutex        // Guards caches, their chains and failures, and the reference counts of spans.
 	caches map[string]*cache // By plan.Projection.ID.

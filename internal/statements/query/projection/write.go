@@ -87,7 +87,7 @@ func (s *Store) writeSpan(ctx context.Context, c *cache, name fileName, input *p
 			err = s.config.FS.Rename(w.getTemporaryPath(index), result.files[index].Path())
 		}
 		if err != nil {
-			_ = s.config.FS.Remove(w.getTemporaryPath(index)) // The next start removes what remains.
+			_ = s.removeFile(w.getTemporaryPath(index)) // The next round reports a failure.
 		}
 	}
 	if err != nil {
