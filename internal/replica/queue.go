@@ -24,6 +24,8 @@ const (
 	maxParallelQueueReads = 64
 	// backlogReadTimeout lets a shard elect a leader.
 	backlogReadTimeout = 5 * time.Second
+	// queueImageTimeout bounds one read of the registry of a shard that does not report its queue.
+	queueImageTimeout = 2 * time.Second
 )
 
 // ReportQueue accompanies a snapshot of a table, which was opened before the call and has the files up to snapshotIndex.
@@ -50,8 +52,7 @@ type DrainOptions struct {
 	IsOwnShardOnly bool
 	// SkipsUnavailable asks each shard once, and ignores one that does not answer.
 	SkipsUnavailable bool
-	// ObserveIncomplete, if not nil, replaces the error for a shard that does not answer within the timeout. It is also called for one
-	// whose queued inserts can still return after a forced restore. Its calls can be concurrent.
+	// ObserveIncomplete, if not nil, is called for a shard whose queued inserts can still return after a forced restore. Its calls can be concurrent.
 	ObserveIncomplete func()
 	// RefusesLostRows fails for such a shard.
 	RefusesLostRows bool
@@ -72,11 +73,10 @@ func (h *Host) DrainQueues(ctx context.Context, table *schema.Table, options Dra
 		group := manifest.GroupID{Table: table.UUID, Shard: shards[index]}
 		poll, err := h.readBacklogsAt(ctx, group, options.MinimumVersion)
 		for startTime := time.Now(); err != nil && !options.SkipsUnavailable; poll, err = h.readBacklogsAt(ctx, group, options.MinimumVersion) {
+			if options.IsOwnShardOnly && options.MinimumVersion == 0 && h.isQueueEmptyInRegistry(ctx, group, home) {
+				return nil
+			}
 			if time.Since(startTime) > backlogReadTimeout || !wait.Sleep(ctx, syncRetryDelay) {
-				if options.ObserveIncomplete != nil && ctx.Err() == nil {
-					options.ObserveIncomplete()
-					return nil
-				}
 				return errcode.New(errcode.Get(err), "%w", &insertqueue.UnknownBacklogError{Shard: group.Shard, Cause: err})
 			}
 		}
@@ -122,6 +122,9 @@ func (h *Host) ListOwnBarriers(ctx context.Context, table *schema.Table, require
 	err := cmp.Or(wait.RunAll(maxParallelQueueReads, len(shards), func(index int) (err error) {
 		group := manifest.GroupID{Table: table.UUID, Shard: shards[index]}
 		if polls[index], err = h.config.Shards.ReadBacklogs(ctx, group); err != nil {
+			if polls[index] = (shard.BacklogPoll{}); h.isQueueEmptyInRegistry(ctx, group, home) {
+				return nil
+			}
 			return &insertqueue.UnknownBacklogError{Shard: group.Shard, Cause: err}
 		}
 		if requiresSalvagedRows && polls[index].Salvage != replication.NoSalvage {
@@ -136,6 +139,15 @@ func (h *Host) ListOwnBarriers(ctx context.Context, table *schema.Table, require
 		}
 	}
 	return own, err
+}
+
+// isQueueEmptyInRegistry replaces the report of a group that does not answer. A group that is frozen uses up the deadline of ctx,
+// so the read has its own timeout.
+func (h *Host) isQueueEmptyInRegistry(ctx context.Context, group manifest.GroupID, home int) bool {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), queueImageTimeout)
+	defer cancel()
+	image, err := h.registry.ReadImage(ctx, group)
+	return err == nil && insertqueue.IsEmptyInRegistry(image, home)
 }
 
 // waitForDelivery waits for the inserts that group had queued at barrier for home, or for all homes if that is 0.
@@ -161,11 +173,6 @@ func (h *Host) waitForDelivery(ctx context.Context, group manifest.GroupID, barr
 func (h *Host) HasRegistryFault(ctx context.Context, tableUUID string) bool {
 	g := h.findGroup(tableUUID)
 	return g != nil && g.hasRegistryFault(ctx, registryFull)
-}
-
-// IsShardDown asks the replicas of group once, and reports whether none names a leader.
-func (h *Host) IsShardDown(group manifest.GroupID) bool {
-	return h.config.Shards.CheckLeader(group) != nil
 }
 
 // CheckHead fails unless the registry has the head that a leader of group wrote last.

@@ -6,14 +6,20 @@
 
 **Cause.** Both wait for the inserts that other shards have queued for theirs, and a shard that is down cannot say whether it has any.
 
-**Fix.** After the same wait as before, 2 s for the read and 5 s for `FREEZE`, they succeed and are marked stale. The snapshot of the own shard is still confirmed.
-Settings that forbid stale results keep the error, and so do `INSERT ... SELECT`, `FREEZE ... ON CLUSTER` and `BACKUP`. A queue that is reported, but not delivered, still gives code 369.
+**Fix.** They read the registry of a shard that does not answer. An insert is acknowledged only after the registry has its entry, and is dequeued only after its home has saved it. So a manifest there
+without a backlog for this shard proves that the own, confirmed snapshot is complete, and the result is unmarked. `insertqueue.IsEmptyInRegistry` accepts only a registry that cannot be old
+(untouched, in the Raft term of its last write, and with the proof of the coordinator's clock) and a history without a forced restore, whose salvage only a leader knows. In every other case the errors of v0.4 remain.
 
-**Cost.** The guarantee that a valid registry allows no stale result has a further exception, in tables that ask for the queue. The mark of a `FREEZE` is in its answer and the log, not in the backup.
+| Option | Result |
+| --- | --- |
+| Answer after 2 s, marked stale (ece0f983) | Undone. It broke the guarantee that a valid registry allows no stale result, which an independent checker reported for four reads beside a killed shard. A `FREEZE` succeeded with a backup that could lack saved inserts. |
+| Mark only if no replica of that shard names a leader (10cd59a2) | Undone with it. It spared shards that were only slow, and kept the exception. |
+| Only the errors of v0.4 | Keeps every promise, and fixes nothing. |
+| The proof from the registry | Chosen. It fails where the result could really be incomplete, and after an election of etcd. |
 
-**Tests.** `TestOneShardDoesNotAnswerWithoutItsQueuedRows` requires the mark, and the former errors under those settings. The history check accepts a mark without an outage of the registry only
-for a read of one replica of such a table that has taken 2 s, and its `FREEZE` forbids stale results.
+**Cost.** Each attempt that gets no report reads the shard's keys from etcd, about once a second for each waiting statement. The first waits 0.7 to 1 s for the shard. A healthy cluster reads nothing.
 
-**A slow shard is not down.** One history on overloaded disks, without a fault, reported an unmarked read of one replica that lacked an insert. It had taken 2.25 s. The check clears the marks that follow a forced restore, and then requires every row,
-so the likely cause is this mark, for a shard that was only slow. The record was not kept, so that is not proven; no other cause was found by reading the read's wait and the deliveries.
-The read is now marked only if no replica of that shard names a leader (`TestOnlyShardThatIsDownMarksReadOfReplica`), and the check keeps the mark of a read that can be such a one.
+**Tests.** `TestOneShardAnswersBesideStoppedShardsWithEmptyQueues` kills one shard and freezes another, and then restarts the coordinator. `TestOneShardDoesNotAnswerWithoutItsQueuedRows` again requires the errors by default,
+and `TestOnlyCurrentRegistryProvesEmptyQueue` has each condition. The history check has lost its allowance `canLackQueueReport`, and again judges a `FREEZE` with default settings.
+
+**An unexplained read.** Under the first option, one history on overloaded disks reported a read of one replica that lacked an insert, after 2.25 s. The check clears the marks that follow a forced restore, so the likely cause was that mark. The record was not kept.

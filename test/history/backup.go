@@ -51,7 +51,7 @@ func (r *runner) checkBackup(ctx context.Context, random *rand.Rand) {
 	stopWriters := r.startBackupWriters(ctx, random, Batch{Table: name, Shard: target.Shard})
 	wait.Sleep(ctx, drawDuration(random, time.Second))
 	freeze := r.beginOperation(target.Name, false)
-	isFrozen := execute(Maintenance, "SYSTEM SYNC REPLICA %s") == nil && execute(Maintenance, "ALTER TABLE %s FREEZE WITH NAME 'history' SETTINGS select_sequential_consistency = 1") == nil
+	isFrozen := execute(Maintenance, "SYSTEM SYNC REPLICA %s") == nil && execute(Maintenance, "ALTER TABLE %s FREEZE WITH NAME 'history'") == nil
 	r.markEnd(&freeze)
 	freeze.Outcome, freeze.Message = Succeeded, "the content of a backup"
 	defer func() { _ = execute(Maintenance, "ALTER TABLE %s UNFREEZE WITH NAME 'history'") }() // Check judges the reply.

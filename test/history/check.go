@@ -197,7 +197,7 @@ func (c *checker) checkRead(read *Read) {
 	}
 	if read.IsStale && read.IsSequential {
 		c.addViolation(SequentialIsFresh, "%s", describeRead(read))
-	} else if read.IsStale && !c.canBeStale(read) && !c.canLackQueueReport(read) {
+	} else if read.IsStale && !c.canBeStale(read) {
 		c.addViolation(StaleNeedsOutage, "%s", describeRead(read))
 	}
 	returned := make(map[fragmentKey]Fragment, len(read.Fragments))

@@ -44,7 +44,7 @@ func (c *checker) clearSalvageMarks() *History {
 		}) || slices.ContainsFunc(cleared.DataLossFaults, func(fault DataLossFault) bool {
 			return fault.Kind != NoLoss && fault.CommandTime < read.End && (read.Shard == 0 || read.Shard == fault.Shard || isQueueRead && read.Start < fault.End)
 		})
-		read.IsStale = !followsFlag || read.IsSequential || c.canBeStale(read) || c.canLackQueueReport(read)
+		read.IsStale = !followsFlag || read.IsSequential || c.canBeStale(read)
 	}
 	return &cleared
 }

@@ -128,16 +128,9 @@ func TestCheckLimitsEachException(t *testing.T) {
 		}},
 		{"stale before an outage", StaleNeedsOutage, func(e *example) { e.addRead().IsStale = true; e.addStaleRead() }},
 		{"stale after an outage", StaleNeedsOutage, func(e *example) { e.addStaleRead(); e.now += staleReadDelay; e.addRead().IsStale = true }},
-		{"stale replica without a queue", StaleNeedsOutage, func(e *example) { e.addOutage("s2r1"); e.addSlowStaleRead(1, false, queueReportTimeout) }},
-		{"stale replica before the timeout of a queue", StaleNeedsOutage, func(e *example) { e.addOutage("s2r1"); e.addSlowStaleRead(1, true, queueReportTimeout-1) }},
-		{"stale cluster with a queue", StaleNeedsOutage, func(e *example) { e.addOutage("s2r1"); e.addSlowStaleRead(0, true, queueReportTimeout) }},
-		{"stale replica without a fault", StaleNeedsOutage, func(e *example) { e.addSlowStaleRead(1, true, queueReportTimeout) }},
-		{"stale replica beside its own peers", StaleNeedsOutage, func(e *example) { e.addOutage("s1r2 s1r3"); e.addSlowStaleRead(1, true, queueReportTimeout) }},
-		{"stale replica after a recovery", StaleNeedsOutage, func(e *example) {
-			e.addOutage("s2r1")
-			e.now += shardRecoveryDelay
-			e.addSlowStaleRead(1, true, queueReportTimeout)
-		}},
+		{"stale replica beside a stopped shard", StaleNeedsOutage, func(e *example) { e.addOutage("shard 2"); e.addSlowStaleRead(1, true, time.Minute) }},
+		{"stale replica beside stopped nodes", StaleNeedsOutage, func(e *example) { e.addOutage("s1r2 s2r1 s2r2"); e.addSlowStaleRead(1, true, time.Minute) }},
+		{"stale cluster with a queue", StaleNeedsOutage, func(e *example) { e.addOutage("s2r1"); e.addSlowStaleRead(0, true, time.Minute) }},
 		{"stale in another shard without a queue", StaleNeedsOutage, func(e *example) {
 			e.addDataLossFault(lostHolder, func() {}, func() { e.addSlowStaleRead(2, false, 1) })
 		}},
@@ -186,8 +179,6 @@ func TestCheckAcceptsDocumentedLoss(t *testing.T) {
 		"expiry undone by a fork":           func(e *example) { e.addExpiringInsert(0); e.addRead(0); e.addIdleFault(lostHolder); e.addRead(0, 1) },
 		"check of the registry reused":      func(e *example) { e.addStaleRead(); e.now += time.Second; e.addRead().IsStale = true },
 		"marked after a flag":               func(e *example) { e.addLoss(lostHolder); e.addRead().IsStale = true },
-		"queue in a stopped shard":          func(e *example) { e.addOutage("shard 2"); e.addSlowStaleRead(1, true, queueReportTimeout) },
-		"queue on stopped nodes":            func(e *example) { e.addOutage("s1r2 s2r1 s2r2"); e.addSlowStaleRead(1, true, queueReportTimeout) },
 		"queue in the shard of a flag":      func(e *example) { e.addDataLossFault(lostHolder, func() {}, func() { e.addSlowStaleRead(2, true, 1) }) },
 		"incomplete after a void":           func(e *example) { e.addLoss(buildVoid(AssumeLost, 5, 5), 0); e.addIncompleteRepeat(); e.addRead(0) },
 		"backup lost with its disk":         func(e *example) { e.addMissingBackup("s1r1") },

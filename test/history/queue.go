@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"regexp"
 	"slices"
-	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/identity"
 )
@@ -19,10 +17,6 @@ import (
 const (
 	queueClause        = " SETTINGS insert_queue = 1"
 	unqueuedTableIndex = tableCount - 1
-	// queueReportTimeout is how long a read of one replica waits for the queue of another shard, before it is marked stale.
-	queueReportTimeout = 2 * time.Second
-	// shardRecoveryDelay is how long after the end of a fault its nodes can still start, and elect a leader.
-	shardRecoveryDelay = 10 * time.Second
 )
 
 // waitForDeliveries returns once no insert from before the call is queued.
@@ -98,20 +92,6 @@ func (r *runner) readRejected(ctx context.Context, source *table) error {
 			appendRecord(&r.recorder, &r.history.RejectedReads, read)
 		}
 		return read.getError()
-	})
-}
-
-// targetShardPattern finds the shards in Fault.Target, which names nodes or a shard.
-var targetShardPattern = regexp.MustCompile(`\b(?:s|shard )(\d+)(?:r\d+)?\b`)
-
-// canLackQueueReport reports whether read is of one replica of a table with a queue, and has waited for queueReportTimeout during
-// a fault of another shard or of its own node.
-func (c *checker) canLackQueueReport(read *Read) bool {
-	return read.Shard != 0 && read.End-read.Start >= queueReportTimeout && c.hasQueue(read.Table) && slices.ContainsFunc(c.history.Faults, func(fault Fault) bool {
-		return fault.Start < read.End && (fault.End == 0 || read.Start < fault.End+shardRecoveryDelay) &&
-			slices.ContainsFunc(targetShardPattern.FindAllStringSubmatch(fault.Target, -1), func(match []string) bool {
-				return match[0] == read.Node || match[1] != fmt.Sprint(read.Shard)
-			})
 	})
 }
 

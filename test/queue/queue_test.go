@@ -202,6 +202,34 @@ func TestMovedTokenCountsOnce(t *testing.T) {
 	f.Nodes[3*shardCount].WaitForResult(t, "SELECT arraySort(groupArray(id)) FROM events SETTINGS read_scope = 'replica'", "[10,11]")
 }
 
+// The fixture has one coordinator, so only its restart begins a new Raft term.
+func TestOneShardAnswersBesideStoppedShardsWithEmptyQueues(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	f.killHome()
+	f.enqueue("queued", 1, 2)
+	f.startNodes(f.home...)
+	f.query("SYSTEM SYNC REPLICA ON CLUSTER default events")
+	clustertest.KillNodes(f.Nodes[:3]...)
+	for _, node := range f.Nodes[3:6] {
+		require.NoError(t, node.Pause())
+	}
+	f.node = f.home[0]
+	selectOwnRows := client.Request{Query: "SELECT count() FROM events SETTINGS read_scope = 'replica'"}
+	if result := f.node.MustExecuteWithRetries(t, selectOwnRows); result.Stale || result.Text() != "2" {
+		t.Errorf("the read has %s rows and stale %t, expected 2 and false", result.Text(), result.Stale)
+	}
+	if f.node.MustExecuteWithRetries(t, client.Request{Query: "ALTER TABLE events FREEZE WITH NAME 'backup'"}).Stale {
+		t.Error("the FREEZE is marked stale")
+	}
+
+	// The coordinator can now run on an old copy of its directory, which lacks a queued insert.
+	f.Coordinators[0].Kill()
+	require.NoError(t, f.Coordinators[0].Start(t.Context()))
+	f.save("later", 3)
+	selectOwnRows.Settings = map[string]string{"select_sequential_consistency": "1"}
+	f.requireError(selectOwnRows, errcode.AllReplicasAreStale, "can have acknowledged inserts in its queue")
+}
+
 func TestOneShardDoesNotAnswerWithoutItsQueuedRows(t *testing.T) {
 	f := startFixture(t, localcluster.Options{})
 	f.killHome()
@@ -218,14 +246,12 @@ func TestOneShardDoesNotAnswerWithoutItsQueuedRows(t *testing.T) {
 	f.node = f.home[0]
 	const selectOwnRows, expectedText = "SELECT count() FROM events SETTINGS read_scope = 'replica'", "can have acknowledged inserts in its queue"
 	const freeze = "ALTER TABLE events FREEZE WITH NAME 'backup'"
-	for _, settings := range []map[string]string{{"select_sequential_consistency": "1"}, {"fallback_to_stale_replicas_for_distributed_queries": "0"}} {
+	for _, settings := range []map[string]string{nil, {"select_sequential_consistency": "1"}, {"fallback_to_stale_replicas_for_distributed_queries": "0"}} {
 		f.requireError(client.Request{Query: selectOwnRows, Settings: settings}, errcode.AllReplicasAreStale, expectedText)
 		f.requireError(client.Request{Query: freeze, Settings: settings}, errcode.TooFewLiveReplicas, expectedText)
 	}
-	for _, statement := range []string{selectOwnRows, selectOwnRows + ", fallback_to_stale_replicas_for_distributed_queries = 1", freeze} {
-		if !f.node.MustExecuteWithRetries(t, client.Request{Query: statement}).Stale {
-			t.Errorf("%s: the result is not marked stale", statement)
-		}
+	if !f.node.MustExecuteWithRetries(t, client.Request{Query: selectOwnRows + ", fallback_to_stale_replicas_for_distributed_queries = 1"}).Stale {
+		t.Error("the result is not marked stale")
 	}
 	f.requireError(client.Request{Query: "INSERT INTO events " + strings.Replace(selectOwnRows, "count()", "*", 1)}, errcode.AllReplicasAreStale, expectedText)
 	f.startNodes(holders...)

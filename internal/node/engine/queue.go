@@ -26,8 +26,8 @@ func (e *Engine) waitForQueue(ctx context.Context, table *schema.Table, options 
 	return e.config.Host.DrainQueues(ctx, table, options)
 }
 
-// prepareFreeze waits for the queued inserts that a FREEZE should have. That of one node does not depend on other shards: if one does
-// not report its queue, the result is marked stale, unless the settings forbid that.
+// prepareFreeze waits for the queued inserts that a FREEZE should have. That of one node is marked stale, unless the settings
+// forbid that, while salvage can return such inserts to another shard.
 func (x *execution) prepareFreeze(ctx context.Context, table *schema.Table, isOnCluster bool) error {
 	var isStale atomic.Bool
 	options := replica.DrainOptions{IsOwnShardOnly: !isOnCluster, RefusesDetached: true}
@@ -37,7 +37,7 @@ func (x *execution) prepareFreeze(ctx context.Context, table *schema.Table, isOn
 	if err := x.waitForQueue(ctx, table, options); err != nil || !isStale.Load() {
 		return err
 	}
-	x.config.Logger.Warn("a FREEZE can lack queued inserts, because another shard does not answer, or can have lost them in a forced restore", "table", ddl.GetName(table).String())
+	x.config.Logger.Warn("a FREEZE can lack queued inserts, because another shard can have lost them in a forced restore", "table", ddl.GetName(table).String())
 	if x.result.Stale = true; x.session.OnStart != nil {
 		x.session.OnStart(true)
 	}

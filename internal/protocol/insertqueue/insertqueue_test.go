@@ -10,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
 )
 
 func TestMaskIsStable(t *testing.T) {
@@ -168,6 +169,42 @@ func createBacklog(entryCount, sizeBytes uint64) *manifest.Manifest {
 		state.Partitions[partition.ID] = partition
 	}
 	return state
+}
+
+func TestOnlyCurrentRegistryProvesEmptyQueue(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		home     int
+		modify   func(*registry.Image, *manifest.Manifest)
+		expected bool
+	}{
+		{"queue of another home", 3, func(*registry.Image, *manifest.Manifest) {}, true},
+		{"queue of the home", 2, func(*registry.Image, *manifest.Manifest) {}, false},
+		{"queue of any home", 0, func(*registry.Image, *manifest.Manifest) {}, false},
+		{"damaged", 3, func(image *registry.Image, _ *manifest.Manifest) { image.Problem = registry.ErrMissing }, false},
+		{"partial", 3, func(image *registry.Image, _ *manifest.Manifest) { image.Head.IsPartial = true }, false},
+		{"restored", 3, func(image *registry.Image, _ *manifest.Manifest) { image.IsUntouched = false }, false},
+		{"rolled back", 3, func(image *registry.Image, _ *manifest.Manifest) { image.MayBeRolledBack = true }, false},
+		{"reverted", 3, func(image *registry.Image, _ *manifest.Manifest) { image.MayBeReverted = true }, false},
+		{"forced", 3, func(_ *registry.Image, state *manifest.Manifest) { state.ForcedIn = 1 }, false},
+		{"uncertain", 3, func(_ *registry.Image, state *manifest.Manifest) { state.IsUncertain = true }, false},
+		{"detached", 2, func(_ *registry.Image, state *manifest.Manifest) {
+			for _, partition := range state.Partitions {
+				partition.DetachedThrough = 3
+			}
+		}, false},
+	} {
+		image, state := &registry.Image{IsUntouched: true}, createBacklog(3, 1)
+		state.Head.Position.Index = 3
+		test.modify(image, state)
+		image.Chunks = state.Encode()
+		if _, err := manifest.Decode(image.Chunks); err != nil {
+			t.Fatalf("%s: %v", test.name, err)
+		}
+		if actual := IsEmptyInRegistry(image, test.home); actual != test.expected {
+			t.Errorf("%s: IsEmptyInRegistry is %t, expected %t", test.name, actual, test.expected)
+		}
+	}
 }
 
 func TestDeliveriesHaveWholeEntries(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
 )
 
 // Backlog is the visible inserts that one shard has queued for one home.
@@ -98,6 +99,17 @@ func FindDetachedPartition(state *manifest.Manifest) (targetID string) {
 // SelectBacklogs returns that of home, or all backlogs if home is 0.
 func SelectBacklogs(backlogs []Backlog, home int) []Backlog {
 	return slices.DeleteFunc(slices.Clone(backlogs), func(backlog Backlog) bool { return home != 0 && backlog.Home != home })
+}
+
+// IsEmptyInRegistry reports whether image proves that its shard holds no acknowledged insert for home, or for any home if that is 0.
+// An insert is acknowledged only after the registry has its entry, and is dequeued only after its home has saved it. So the proof needs
+// a registry that cannot be old, and a history that has lost no row, because only a leader knows whether salvage can return one.
+func IsEmptyInRegistry(image *registry.Image, home int) bool {
+	if !image.IsUntouched || image.MayBeRolledBack || image.MayBeReverted {
+		return false
+	}
+	state, err := image.GetManifest()
+	return err == nil && !state.IsUncertain && !state.HasLoss() && FindDetachedPartition(state) == "" && len(SelectBacklogs(ListBacklogs(state), home)) == 0
 }
 
 // IsDelivered reports whether a shard, whose confirmed read at position has backlogs, has delivered all that it had queued at barrier.

@@ -37,7 +37,6 @@ type Queue interface {
 	WaitForDeliveries(ctx context.Context, tableUUID string, barriers map[int]manifest.Position, home int) error
 	ListOwnBarriers(ctx context.Context, table *schema.Table, requiresSalvagedRows bool) (insertqueue.OwnBarriers, error)
 	CheckHead(ctx context.Context, group manifest.GroupID) error
-	IsShardDown(group manifest.GroupID) bool
 	HasRegistryFault(ctx context.Context, tableUUID string) bool
 }
 
@@ -178,9 +177,6 @@ func (e *Executor) retryQueueWait(ctx context.Context, s *session, tableUUID str
 		case staleReads == settings.StaleReadsAlways, staleReads == settings.StaleReadsWithoutRegistry &&
 			(e.config.Queue.HasRegistryFault(ctx, tableUUID) || isUnknown && e.hasDamagedHead(ctx, manifest.GroupID{Table: tableUUID, Shard: unknown.Shard})):
 			return true, nil
-		case staleReads == settings.StaleReadsWithoutRegistry && isUnknown && time.Since(startTime) >= unknownBacklogTimeout &&
-			e.config.Queue.IsShardDown(manifest.GroupID{Table: tableUUID, Shard: unknown.Shard}):
-			return true, nil // Only a read of one replica asks a shard that it does not read. One that is only slow causes no stale result.
 		case time.Since(startTime) >= deliveryTimeout, isUnknown && time.Since(startTime) >= unknownBacklogTimeout:
 			return false, errcode.New(errcode.AllReplicasAreStale, "the result would be stale after a wait of %v: %w", time.Since(startTime).Round(time.Second), err)
 		}

@@ -132,25 +132,18 @@ func TestRestartChecksQueueAgain(t *testing.T) {
 }
 
 // silentQueue has a valid registry, and gets no report of shard 2.
-type silentQueue struct {
-	fakeQueue
-	isDown bool
-}
+type silentQueue struct{ fakeQueue }
 
 func (silentQueue) CheckHead(context.Context, manifest.GroupID) error { return nil }
 
-func (q silentQueue) IsShardDown(manifest.GroupID) bool { return q.isDown }
-
-func TestOnlyShardThatIsDownMarksReadOfReplica(t *testing.T) {
-	for _, isDown := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			e := &Executor{config: Config{Queue: silentQueue{isDown: isDown}}}
-			isStale, err := e.retryQueueWait(t.Context(), &session{Settings: settings.Default()}, "table", func(context.Context) error {
-				return &insertqueue.UnknownBacklogError{Shard: 2, Cause: context.DeadlineExceeded}
-			})
-			if isStale != isDown || errcode.Is(err, errcode.AllReplicasAreStale) == isDown {
-				t.Errorf("isDown %t: isStale %t and error %v", isDown, isStale, err)
-			}
+func TestUnknownBacklogCausesNoStaleResultWithValidRegistry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := &Executor{config: Config{Queue: silentQueue{}}}
+		isStale, err := e.retryQueueWait(t.Context(), &session{Settings: settings.Default()}, "table", func(context.Context) error {
+			return &insertqueue.UnknownBacklogError{Shard: 2, Cause: context.DeadlineExceeded}
 		})
-	}
+		if isStale || !errcode.Is(err, errcode.AllReplicasAreStale) {
+			t.Errorf("isStale %t and error %v, expected code 369", isStale, err)
+		}
+	})
 }
