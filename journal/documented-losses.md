@@ -19,12 +19,12 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [LOSS-205](bugs/LOSS-205.md) | An incremental backup succeeds on a damaged base, and cannot be restored. | **Fixed** | `TestStatementsOnThreeShards/incremental` |
 | [LOSS-206](bugs/LOSS-206.md) | A truncation of Kafka's log goes unnoticed after `SKIP STREAM` or a forced restore. | **Fixed** | `TestTruncationAfterSkipPauses` |
 | [LOSS-207](bugs/LOSS-207.md) | Two journals are lost while a checkpoint is partial. The shard needs a flag that can fork it. | **Fixed** | The scenario `restore-without-replica-and-lost-holders` |
-| [LOSS-208](bugs/LOSS-208.md) | A retry without a token, or of a stream's batch, is told that it is saved, although a forced restore has lost some of its rows. | **Partly.** A batch with other boundaries still gets code 235. That is not yet attempted, and [not indistinguishable](unfixable-cases.md#after-a-forced-restore). | `TestRetryWithoutTokenIsToldOfLostPartition`, `TestHeldBatchReturnsOffsetsWithoutRows`, `TestExpectedFailureOverlapHidesVoidedRows` |
+| [LOSS-208](bugs/LOSS-208.md) | A retry without a token, or of a stream's batch, is told that it is saved, although a forced restore has lost some of its rows. | **Fixed** by a refusal, also for a batch with other boundaries. It remains if the journals with the batch are lost too: its offsets are then **indistinguishable** from those of dropped rows. | `TestRetryWithoutTokenIsToldOfLostPartition`, `TestHeldBatchReturnsOffsetsWithoutRows`, `TestOverlapNamesVoidedOffsets`, `TestExpectedFailureOverlapHidesVoidedRowsWithoutRecord` |
 | LOSS-209 | The size guard of drops takes a shard that is silent for 2 s as empty. | **Fixed** with [LOSS-310](bugs/LOSS-310.md) | `TestDropGuardCountsEveryRow` |
 | LOSS-210 | Distinct equal inserts without tokens count once in a `Replicated` table: 500, -500 and 500 sum to 0. | **[Indistinguishable](unfixable-cases.md#inserts-upgrades-and-clones)** from a retry. [Tables without `ENGINE`](content-identity-package.md) no longer deduplicate. | `TestExpectedFailureDistinctEqualInsertWithoutTokenCountsOnce` |
 | [LOSS-13](bugs/LOSS-13-backup.md) | `ATTACH BACKUP` takes a new insert without a token for an equal dropped one of uncertain age, and skips rows. | **Fixed** by a refusal of that load. So is the second load if both were frozen and dropped ([WRONG-910](bugs/WRONG-910.md)). | `TestLoadBesideEqualInsertOfUncertainAgeIsRefused`, `TestStatementsOnThreeShards/uncertain` |
 | [LOSS-211](bugs/LOSS-211.md) | A first row of strings such as `type,x` is taken for a header, and a line of only separators is skipped. | **Partly.** That row is refused. The line is still skipped, because it equals the empty row of a spreadsheet. | `TestLineWithColumnNameIsNotAlwaysHeader` |
-| [LOSS-212](bugs/LOSS-212.md) | After a void, a staged last copy is deleted because its first block ID was never logged. | **Partly.** A replay that is staged after the void is judged as before, but its source stays on disk. That is not yet attempted, and [not indistinguishable](unfixable-cases.md#after-a-forced-restore). | The scenario `last-copy-follows-unlogged-block`, `TestExpectedFailureReplayStagedAfterVoidIsRemoved` |
+| [LOSS-212](bugs/LOSS-212.md) | After a void, a staged last copy is deleted because its first block ID was never logged. | **Fixed** by a hold, also for a file that is staged after the void | The scenarios `last-copy-follows-unlogged-block` and `last-copy-is-staged-after-void` |
 | [LOSS-07](bugs/LOSS-07.md) | Parts that v0.2 has merged keep changed values of an added column. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** from values that a client supplied | `TestColumnsOfFormat1KeepTheirValues` for unmerged parts |
 | [WRONG-200](bugs/WRONG-200.md) | One `--abandon-ddl` gives up a `DELETE`, and a second brings it back. Replicas keep the deleted rows. | **Fixed** after finalization, for a finished delete by a refusal ([WRONG-450](bugs/WRONG-450.md)). It remains for that if the second command is interrupted, or the abandoned catalog is gone. | `TestReinstatedDeleteReachesMergedParts`, `TestReinstatedFinishedDeleteHoldsMergedParts` |
 | [WRONG-201](bugs/WRONG-201.md) | A view counts the retry of a dropped or expired insert again, after a `RESTORE` or the loss of all journals. | **Partly.** [A `RESTORE`](bugs/WRONG-201-restore.md) is fixed, except from backups of v0.4. After lost journals the retry is refused. After a `TRUNCATE`, or beside newer rows, it is **[indistinguishable](unfixable-cases.md#after-a-forced-restore)** in the present format. A queued retry, and an intact registry, are not yet attempted. | `TestStatementsOnThreeShards/counted`, `TestViewDoesNotCountRetryAfterLossOfJournals`, `TestExpectedFailureViewCountsRetryAfterTruncateAndLossOfJournals` |

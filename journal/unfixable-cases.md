@@ -52,8 +52,6 @@ These remainders are **not** of that kind, and nobody has attempted them:
 | Case | What separates it | What a fix needs |
 | --- | --- | --- |
 | WRONG-201: a queued retry, or an intact registry | The same drops that refuse a direct retry | That check in the delivery, and the table version of the loss in the manifest |
-| [LOSS-208](bugs/LOSS-208.md): a batch with other boundaries gets code 235 | The block ID index has the offsets of each voided batch. | A scan of that index after each void. Code 36 for every overlap after a void would be wrong: its producer sends those rows with a token, which doubles the ones that were not lost. |
-| [LOSS-212](bugs/LOSS-212.md): a replay that is staged after the void | The other block IDs in the file | A name with an ID that has a voided record, or a read of the file outside the replica's mutex |
 
 ## Defects of a driver
 

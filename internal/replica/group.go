@@ -80,6 +80,7 @@ type group struct {
 	isProbingReplicas bool
 	preloadedIndex    uint64
 	lastSnapshot      snapshotHints
+	voidScan          *voidScan
 	blockSenders      []*blockSender // Those that follow the applied records.
 
 	downloads       suspendedDownloads // It has its own mutex.
@@ -126,7 +127,7 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 		IsEtcdExternal:  h.config.Topology.IsEtcdExternal,
 		ManualRestore:   h.config.ManualRestore, Limits: h.config.Limits, Blocks: groupJournal.GetCachedIndex(), Random: rand.Uint64,
 		MaxBlockedJitter: time.Duration(h.config.Topology.GetShardCount()-1) * blockedJitterPerShard,
-		FormatVersion:    h.GetFormatVersion, ReserveRestoreBytes: h.registry.ReserveRestoreBytes,
+		FormatVersion:    h.GetFormatVersion, ReserveRestoreBytes: h.registry.ReserveRestoreBytes, GetVoidedBatches: g.getVoidedBatches,
 	}, disk, h.readClock())
 	g.conditions.files.FS, g.conditions.files.Directory = h.config.FS, g.files.GetPath(conditionsDirectory)
 	g.files.LogFailure("read "+failedRowsFile, g.loadFailedRows())

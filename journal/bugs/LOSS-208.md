@@ -13,8 +13,19 @@ After `--from-parts` no record knows a drop, so such a retry gets 36 too.
 | Writing the lost partition of the insert, as v0.3 did | If it is a new, equal insert, that stores half of it. |
 | Writing the voided partition of the batch | The manual tells operators to send those rows with a token, so they would count twice. |
 
-**Limit.** A batch with other boundaries has no record of its own, and still gets 235. A node of v0.4 ignores the field, and answers as before.
+**Other boundaries.** Such a batch has no record of its own. At the first overlap after a void, the leader scans its block ID index once, outside its mutex, for the batches within voided ranges (`stream.VoidedBatches`).
+Each overlap then looks up those that share offsets with it, so a salvage or a drop takes effect without another scan. Code 36 names the lost offsets. Beside a void, `next_offset` no longer passes the segments of other shards, which would hide theirs.
 
-**Cost.** None on a successful insert.
+| Rejected | Because |
+| --- | --- |
+| Code 36 for every overlap after a void | Its producer sends those rows with a token, which doubles the ones that were not lost. |
+| The offsets in the void's entry | A stored field of unbounded size, which earlier voids lack |
+| Code 36 for consumed offsets without any record | Batches without rows have none, and neither have dropped ones. Their producer would return dropped rows. |
 
-**Tests.** `TestRetryWithoutTokenIsToldOfLostPartition`, `TestHeldBatchReturnsOffsetsWithoutRows`. The history check treats the new refusals exactly as it treated the old ones.
+**Left.** The record is lost if no journal and no file has it, as when a leader adopts the registry's checkpoint. Those offsets then get 235, by the last row above.
+Only the offsets of the batch are examined, so `next_offset`, like `system.streams`, can pass lost ones that the producer has not sent. A node of v0.4 ignores the fields, and answers as before.
+
+**Cost.** None on a successful insert. An overlap waits for the scan, once for each void and leading process, and gets code 242 after 5 s. The scan was not timed on a large index.
+
+**Tests.** `TestRetryWithoutTokenIsToldOfLostPartition`, `TestHeldBatchReturnsOffsetsWithoutRows`, `TestOverlapNamesVoidedOffsets`, and the scenario `voided-batch-returns` with the mutation `stream-lost-offsets`.
+The history check accepts the new refusals only for a batch that a void can have hit. `TestExpectedFailureOverlapHidesVoidedRowsWithoutRecord` shows what is left.

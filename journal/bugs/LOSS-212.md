@@ -13,8 +13,10 @@ insert that was never logged, and continue with the last copy of a voided one.
 | The last ticket in the void's entry | A stored field, for the same result except after a restart |
 | Reading every block ID of the file | Reconciliation performs no I/O on parts, and runs under the replica's mutex. |
 
-**Limit.** A replay that is staged after the void is still judged by its first ID. Its source stays on disk until the replay commits, so a loss needs that disk too.
+**Files that are staged after the void.** The verdict says which blocks have a record from before the void, and the writer names the file after one of those. The existing rule then holds it.
+Writers and leaders of v0.4 still choose the first ID, and a replica without that record cannot apply the rule. A writer that gives up removes its staged files, while it still has their source.
 
 **Cost.** A crash in the void's epoch can hold the refused inserts that were staged then, in the partitions with voided rows.
 
-**Test.** The scenario `last-copy-follows-unlogged-block`, and the mutation `staged-before-void-is-held`.
+**Tests.** The scenarios `last-copy-follows-unlogged-block` and `last-copy-is-staged-after-void`, and the mutations `staged-before-void-is-held` and `staged-name-shows-void`.
+The second scenario replaces an expected failure that had chosen the name itself, instead of running a writer.

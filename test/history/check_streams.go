@@ -69,12 +69,21 @@ func describeLostRecords(answers []StreamAnswer, stream uint64, offsets []uint64
 	return losses
 }
 
-// isVoidedBatchRefusal reports whether refusal answers the repeat of a batch that can have been saved, and have lost rows to a void.
+// isVoidedBatchRefusal reports whether refusal answers offsets of a batch that can have been saved, and have lost rows to a void.
 func isVoidedBatchRefusal(history *History, refusal StreamAnswer) bool {
 	return refusal.Code == errcode.BadArguments && refusal.Consumed != OffsetRange{} && slices.ContainsFunc(history.StreamAnswers, func(earlier StreamAnswer) bool {
-		return earlier.Stream == refusal.Stream && earlier.Sent == refusal.Sent && earlier.Start < refusal.End &&
+		return earlier.Stream == refusal.Stream && earlier.Start < refusal.End && canExplainLoss(earlier, refusal) &&
 			areVoided(history, []rowLoss{{attempts: []Operation{earlier.Operation}, rowCount: 1}}, refusal.End, streamTableName)
 	})
+}
+
+// canExplainLoss reports whether earlier is the batch that refusal calls incomplete: the same batch, or one with the first lost offset that it names.
+func canExplainLoss(earlier, refusal StreamAnswer) bool {
+	lost, isNamed := findRange(errcode.New(refusal.Code, "%s", refusal.Message), errcode.BadArguments, lostPattern)
+	if !isNamed {
+		return earlier.Sent == refusal.Sent
+	}
+	return earlier.Outcome != Refused && refusal.Sent.From <= lost.From && lost.To <= refusal.Sent.To && earlier.Sent.From <= lost.From && lost.From < earlier.Sent.To
 }
 
 // canRefuseBackup reports whether backup has got code 647 as docs/backups.md allows: it includes the table with streams, and a forced restore

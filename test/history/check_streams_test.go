@@ -18,6 +18,11 @@ func TestCheckStreams(t *testing.T) {
 	refuseAsVoided := func(sent OffsetRange) StreamAnswer {
 		return StreamAnswer{Operation: Operation{Start: 12, End: 13, Outcome: Refused, Code: errcode.BadArguments}, Sent: sent, Consumed: OffsetRange{sent.From, 8}}
 	}
+	refuseOverlap := func(sent OffsetRange, message string) StreamAnswer {
+		answer := refuseAsVoided(sent)
+		answer.Message = message
+		return answer
+	}
 	fork := []DataLossFault{{Kind: AssumeLost, Start: 5, DamageTime: 15}}
 	void, earlierVoid := []DataLossFault{buildVoidAt(5, streamTableName, 1, 0, 1)}, []DataLossFault{buildVoidAt(0, streamTableName, 1, 1)}
 	for name, test := range map[string]struct {
@@ -40,6 +45,8 @@ func TestCheckStreams(t *testing.T) {
 		"voided batch":                {answer: refuseAsVoided(saved.Sent), read: StreamRead{EndOffset: 7}, faults: void},
 		"voided batch without a void": {answer: refuseAsVoided(saved.Sent), read: StreamRead{EndOffset: 8}, expected: ErrorsAreRetryable},
 		"voided batch never saved":    {answer: refuseAsVoided(OffsetRange{2, 8}), read: StreamRead{EndOffset: 7}, faults: void, expected: ErrorsAreRetryable},
+		"voided overlap":              {answer: refuseOverlap(OffsetRange{2, 9}, "lost_from=2 and lost_to=8"), read: StreamRead{EndOffset: 7}, faults: void},
+		"unsaved overlap":             {answer: refuseOverlap(OffsetRange{2, 9}, "lost_from=8 and lost_to=9"), read: StreamRead{EndOffset: 7}, faults: void, expected: ErrorsAreRetryable},
 		"more lost than voided":       {read: StreamRead{EndOffset: 6}, faults: void, expected: ConsumedIsPresent},
 		"lost in another partition":   {read: StreamRead{EndOffset: 8, Absent: []uint64{5}}, faults: void, expected: ConsumedIsPresent},
 		"lost after a void":           {read: StreamRead{EndOffset: 7}, faults: earlierVoid, expected: ConsumedIsPresent},

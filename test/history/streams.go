@@ -110,6 +110,7 @@ func (r *runner) stepProducer(ctx context.Context, random *rand.Rand, p *produce
 }
 
 var (
+	lostPattern         = regexp.MustCompile(`lost_from=(\d+) and lost_to=(\d+)`)
 	gapPattern          = regexp.MustCompile(`next_offset=(\d+)(?:.*gap_end=(\d+))?`)
 	partialBatchPattern = regexp.MustCompile(`batch_from=(\d+) and batch_to=(\d+)`)
 )

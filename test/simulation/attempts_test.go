@@ -15,9 +15,8 @@ import (
 
 type builtPart struct {
 	records []insertRecord
-	blocks  []int // Indexes of the blocks that have rows in it.
-	// blockID, if not zero, is that of the only block, in place of those of the records.
-	blockID schema.BlockID
+	blocks  []int          // Indexes of the blocks that have rows in it.
+	blockID schema.BlockID // For the name of its staged file.
 }
 
 // insertRun performs the I/O of an insertion.Insertion, as shard.Client does.
@@ -67,7 +66,8 @@ func (r *insertRun) startAttempt() {
 		if selections != nil {
 			a.parts = r.build(selections)
 		}
-		for _, part := range a.parts {
+		for index, part := range a.parts {
+			a.parts[index].blockID = r.decisions.ChooseStagedID(grant, part.blocks)
 			for _, record := range part.records {
 				record.ticketEpoch = cmp.Or(record.ticketEpoch, grant.Ticket.Epoch) // A replay keeps it.
 			}
@@ -169,7 +169,7 @@ func (g *group) stage(a *attempt, finish func(isStaged bool)) {
 		}
 		n.postStep(stagingStep, p, g.getLatency(), func() {
 			for _, part := range parts {
-				n.addStagedBlock(a.reservation.Ticket, part.records, cmp.Or(part.blockID, part.records[0].block.ID))
+				n.addStagedBlock(a.reservation.Ticket, part.records, part.blockID)
 			}
 			if len(parts) < len(a.parts) {
 				return

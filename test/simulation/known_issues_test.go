@@ -4,6 +4,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 func runKnownIssue(t *testing.T, run func(s *script, r1, r2, r3 *node)) {
@@ -62,4 +65,23 @@ func TestExpectedFailureUnacknowledgedInsertAppearsAfterFork(t *testing.T) {
 		s.waitForSync(r3, r1, r2)
 		s.checkCopies(unknown, "3", 1)
 	})
+}
+
+// LOSS-208. Neither a journal nor a file has the record of the voided batch. It is correct that its offsets are named as lost.
+func TestExpectedFailureOverlapHidesVoidedRowsWithoutRecord(t *testing.T) {
+	current := scenario{destroysRows: true, run: func(s *script, r1, r2, r3 *node) {
+		s.saveBatch(0, 3)
+		s.waitForMerges(r1, r2, r3)
+		voidFiles(s, r1, r2, r3)
+		s.wipeRegistry("") // The leader publishes a checkpoint.
+		s.saveNew("2")
+		s.waitForMerges(r1, r2, r3)
+		s.eraseJournals()
+		s.setCommand(&replication.RestoreCommand{FromParts: true}, r1) // It adopts the intact registry.
+		s.waitForAnyLeader(r1, r2, r3)
+		s.checkLostOffsets(0, 3, schema.OffsetRange{})
+	}}
+	if failure := catchViolation(func() { current.runIn(newWorld(1, current.getProfile())) }); failure != "" {
+		t.Error(failure)
+	}
 }

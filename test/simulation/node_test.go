@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/protocol/stream"
 )
 
 var startTime = time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC)
@@ -101,7 +102,7 @@ func (n *node) start() {
 	p.machine = replication.New(replication.Config{
 		Replica: n.replica, Names: names, Process: p.id, DiskID: n.disk.id, ManualRestore: n.isManual,
 		Limits: n.limits, Blocks: n, Random: n.random.Uint64,
-		ReserveRestoreBytes: n.reserveRestoreBytes,
+		ReserveRestoreBytes: n.reserveRestoreBytes, GetVoidedBatches: n.scanVoidedBatches,
 	}, disk, n.readClock())
 	p.machine.SetClusterGroupCount(n.clusterGroupCount)
 	n.process, p.acceptorID = p, uint64(p.id)
@@ -287,4 +288,13 @@ func (n *node) submit(request *replication.Request, respond func(replication.Rep
 // isReachable reports whether a transfer from peer succeeds.
 func (n *node) isReachable(peer *node) bool {
 	return peer == n || peer.isRunning() && !n.isCut[n.replica][peer.replica] && !n.isCut[peer.replica][n.replica]
+}
+
+// scanVoidedBatches implements replication.Config.GetVoidedBatches.
+func (n *node) scanVoidedBatches(state *manifest.Manifest) *stream.VoidedBatches {
+	batches := stream.NewVoidedBatches(state)
+	for _, writes := range n.disk.journal.blocks { // No result depends on the order.
+		batches.AddRecords(writes)
+	}
+	return batches
 }

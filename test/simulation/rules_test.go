@@ -464,6 +464,9 @@ var mutations = []mutation{
 	{"staged-before-void-is-held", "last-copy-follows-unlogged-block", "until r2 holds a file", []edit{{
 		"protocol/inventory/reconcile.go", "r.stagedBeforeVoid[staged] || ", "",
 	}}},
+	{"staged-name-shows-void", "last-copy-is-staged-after-void", "until r2 holds a file", []edit{{
+		"protocol/insertion/insertion.go", "if grant.Verdicts[i.offsets[block]].PrecedesVoid {", "if false {",
+	}}},
 	{"unproven-attempt-is-held", "unacknowledged-insert-after-trim", "has 1 copies", []edit{{
 		"protocol/replay/classify.go", "case isStaged && group.HasTrimmedEpoch(", "case false && group.HasTrimmedEpoch(",
 	}}},

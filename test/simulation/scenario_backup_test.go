@@ -46,7 +46,7 @@ func (s *script) startPartLoad(partIndex int, part builtPart) (wait func() (isSa
 	run := &insertRun{
 		group: s.group, decisions: insertion.New([]manifest.Block{block}, s.catalog.committed.version, false), observe: func(*attempt) {},
 		build: func([]insertion.Selection) []builtPart {
-			return []builtPart{{records: part.records, blocks: []int{0}, blockID: block.ID}}
+			return []builtPart{{records: part.records, blocks: []int{0}}}
 		},
 		finish: func(reply replication.Reply) { result = new(reply.Outcome == replication.Done) },
 	}

@@ -14,6 +14,7 @@ var salvageScenarios = []scenario{
 	{name: "sibling-dropped-on-abandoned-branch", run: runSiblingDroppedOnAbandonedBranch},
 	{name: "refused-replay-is-last-copy", holdsInserts: true, run: runRefusedReplayIsLastCopy},
 	{name: "last-copy-follows-unlogged-block", holdsInserts: true, run: runLastCopyFollowsUnloggedBlock},
+	{name: "last-copy-is-staged-after-void", holdsInserts: true, destroysRows: true, run: runLastCopyIsStagedAfterVoid},
 	{name: "unacknowledged-insert-after-trim", adjustLimits: useFrequentCheckpoints, holdsInserts: true, run: runUnacknowledgedInsertAfterTrim},
 	{name: "retry-dropped-in-other-partition", holdsInserts: true, run: runRetryDroppedInOtherPartition},
 	{name: "replay-after-drop", run: runReplayAfterDrop},
@@ -150,6 +151,24 @@ func runLastCopyFollowsUnloggedBlock(s *script, r1, r2, r3 *node) {
 	s.runFor(electionTime)
 	s.waitForLeader(r1)
 	voidBesideRefusedReplay(s, r1, r2, r3, saved, s.createInsertInto("3").getBlock().ID)
+}
+
+// A writer stages voided rows behind an insert that no entry has logged, and its commit never arrives.
+func runLastCopyIsStagedAfterVoid(s *script, r1, r2, r3 *node) {
+	saved := s.saveNew("3")
+	s.waitForMerges(r1, r2, r3)
+	destroyRows(saved.getKey(0, 0), r1, r2, r3)
+	s.voidMissing()
+	s.forceCampaign(r1)
+	s.runFor(electionTime)
+	s.waitForLeader(r1)
+	commits := s.holdCommits()
+	s.startInserts([]*insert{s.createInsertInto("3"), saved}, s.catalog.committed.version, 0, ignoreReply)
+	s.waitForStep(commits)
+	s.runFor(deliveryTime)
+	s.forceCampaign(r1)
+	s.checkHeld(r2, replay.Unlogged)
+	commits.release()
 }
 
 func voidBesideRefusedReplay(s *script, r1, r2, r3 *node, saved *insert, firstBlockID schema.BlockID) {

@@ -56,6 +56,7 @@ var streamMutations = []mutation{
 	{"stream-without-rows", "batch-with-other-boundaries", "passes offset 4", []edit{{
 		"protocol/reservation/commit.go", "len(insert.Parts)+len(insert.Blocks) > 0", "len(insert.Parts) > 0",
 	}}},
+	{"stream-lost-offsets", "voided-batch-returns", wrongAnswer, []edit{{"protocol/reservation/reserve.go", "block.IsFromFile || passed.IsEmpty()", "true"}}},
 	{"stream-proposed", "batch-overlaps-proposal", consumedAgain, []edit{{verdictPath, ".Add(s.Proposed[offsets.Name]...)", ""}}},
 	{"stream-one-entry", "batches-overlap-in-one-entry", consumedAgain, []edit{{verdictPath, "if slices.ContainsFunc(c[offsets.Name], offsets.Overlaps) {", "if false {"}}},
 	{"stream-withdrawn", "overlap-with-withdrawn-entry", "passes offset", []edit{{verdictPath, " && current.Range.Gap.From >= reserved.Gap.From", ""}}},
@@ -319,9 +320,20 @@ func runVoidedBatchReturns(s *script, r1, r2, r3 *node) {
 	batch := s.saveBatch(0, 3)
 	voidLastBatch(s, r1, r2, r3)
 	s.checkBatch(s.group, 0, 3, manifest.OverlappingRange)
+	s.saveBatch(3, 8)
+	s.checkLostOffsets(1, 8, schema.OffsetRange{From: 1, To: 3})
+	s.checkLostOffsets(3, 9, schema.OffsetRange{})
 	r2.start()
 	s.waitForSync(r1, r2, r3)
 	s.checkCopies(batch, "3", 1)
+	s.checkLostOffsets(1, 8, schema.OffsetRange{})
+}
+
+// checkLostOffsets sends a batch that overlaps others, and requires that its refusal names exactly expected as lost.
+func (s *script) checkLostOffsets(from, to uint64, expected schema.OffsetRange) {
+	if result := s.sendBatch(s.group, from, to); result.Range.Cause != manifest.OverlappingRange || result.Range.Lost != expected || result.HasLostRows == expected.IsEmpty() {
+		s.fail("the offsets %d to %d have the answer %+v, expected the lost offsets %v", from, to, result, expected)
+	}
 }
 
 // The abandoned batch is the last copy of offsets whose second batch is voided.

@@ -79,18 +79,23 @@ func TestDoubledOffsetsMarkResultsUntilSkip(t *testing.T) {
 	})
 }
 
-// It is correct that the second batch is told of the lost rows too. See journal/bugs/LOSS-208.md.
-func TestExpectedFailureOverlapHidesVoidedRows(t *testing.T) {
+// The batches [10, 20) and [20, 30) of shard 2 are voided, between two that have their rows. The first of those is in shard 1.
+func TestOverlapNamesVoidedOffsets(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, 1)
+	f := startFixture(t, 2)
 	f.query("SYSTEM STOP MERGES events")
+	f.query("ALTER TABLE events MOVE STREAM 's' TO SHARD 1")
 	f.save("s", 0, 10)
+	f.query("ALTER TABLE events MOVE STREAM 's' TO SHARD 2")
+	f.save("s", 10, 20)
+	f.save("s", 20, 30)
 	f.waitUntilHealthy()
-	for _, node := range f.Nodes {
+	replicas := f.listReplicas(2)
+	for _, node := range replicas {
 		node.MustExecuteWithRetries(t, client.Request{Query: "SYSTEM SYNC REPLICA events"})
 	}
-	killNodes(f.Nodes...)
-	for _, node := range f.Nodes {
+	killNodes(replicas...)
+	for _, node := range replicas {
 		for _, pattern := range []string{"parts", "staged", "packs"} {
 			paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "tables", "*", pattern, "*"))
 			require.NoError(t, err)
@@ -99,8 +104,17 @@ func TestExpectedFailureOverlapHidesVoidedRows(t *testing.T) {
 			}
 		}
 	}
-	f.startNodes(f.Nodes...)
+	f.startNodes(replicas...)
 	f.waitForCommand("restore --void-missing --keep-unproven", 0, "")
-	f.requireError(buildBatch("s", 0, 10), errcode.BadArguments, "has given up rows of this batch")
-	f.requireError(buildBatch("s", 0, 5), errcode.DuplicateDataPart, "next_offset=10")
+	f.save("s", 30, 40)
+	f.requireError(buildBatch("s", 10, 20), errcode.BadArguments, "has given up rows of this batch")
+	f.requireError(buildBatch("s", 10, 15), errcode.BadArguments, "lost_from=10 and lost_to=15")
+	f.requireError(buildBatch("s", 15, 45), errcode.BadArguments, "lost_from=15 and lost_to=30")
+	f.requireError(buildBatch("s", 30, 35), errcode.DuplicateDataPart, "next_offset=40")
+	f.requireError(buildBatch("s", 5, 15), errcode.DuplicateDataPart, "next_offset=10") // Shard 1 does not pass the voided offsets.
+
+	f.query("ALTER TABLE events DROP PARTITION 0")
+	f.requireError(buildBatch("s", 15, 45), errcode.BadArguments, "next_offset=40")
+	f.query("ALTER TABLE events DROP PARTITION 1")
+	f.requireError(buildBatch("s", 15, 45), errcode.DuplicateDataPart, "next_offset=40")
 }

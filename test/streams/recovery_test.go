@@ -249,7 +249,7 @@ func TestHeldBatchReturnsOffsetsWithoutRows(t *testing.T) {
 	}
 	f.waitForCommand("restore --void-missing --keep-unproven", 0, "")
 	f.requireError(buildBatch("s", 0, 15), errcode.BadArguments, "has given up rows of this batch")
-	f.requireError(buildBatch("s", 0, 14), errcode.DuplicateDataPart, "next_offset=15")
+	f.requireError(buildBatch("s", 0, 14), errcode.BadArguments, "lost_from=0 and lost_to=14")
 	f.save("s", 15, 20)
 	f.startNodes(holder)
 	f.waitForCommand("salvage list", 2, `has the offsets [0, 10) of stream "s"`)

@@ -124,6 +124,17 @@ func isWithoutRows(block manifest.Block) bool {
 	return !block.Stream.IsZero() && block.PartitionCount == 0
 }
 
+// ChooseStagedID returns the block ID for the name of a staged part with rows of blocks. A replica keeps a refused file only if
+// its name shows that it can be the last copy of voided rows, so an ID with a record from before the last void comes first.
+func (i *Insertion) ChooseStagedID(grant replication.Reply, blocks []int) schema.BlockID {
+	for _, block := range blocks {
+		if grant.Verdicts[i.offsets[block]].PrecedesVoid {
+			return i.blocks[block].ID
+		}
+	}
+	return i.blocks[blocks[0]].ID
+}
+
 // CreateCommit returns the request that logs parts, which two replicas have staged.
 func (i *Insertion) CreateCommit(grant replication.Reply, parts []Part) *replication.Commit {
 	commit := &replication.Commit{Ticket: grant.Ticket}

@@ -1,7 +1,6 @@
 package inventory
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -357,12 +356,9 @@ func (r *reconciliation) expireStaged() (hasActivated bool) {
 }
 
 // mayHaveVoidedRows reports whether the partition has voided rows, and the last void follows staged or one of writes. Those are the
-// records of its first block ID. Its name lacks the other IDs, so only salvage can tell whether it has voided rows.
+// records of the block ID in its name: see insertion.Insertion.ChooseStagedID. Only salvage can tell whether it has voided rows.
 func (r *reconciliation) mayHaveVoidedRows(staged StagedFile, writes []manifest.BlockWrite) bool {
-	precedesVoid := func(write manifest.BlockWrite) bool {
-		return cmp.Or(write.MinIndex, write.Position.Index) < r.state.VoidedAt
-	}
-	return r.hasVoidWithin(0, r.state.VoidedAt) && (r.stagedBeforeVoid[staged] || slices.ContainsFunc(writes, precedesVoid))
+	return r.hasVoidWithin(0, r.state.VoidedAt) && (r.stagedBeforeVoid[staged] || slices.ContainsFunc(writes, r.state.PrecedesVoid))
 }
 
 func (r *reconciliation) hasVoidWithin(minIndex, maxIndex uint64) bool {

@@ -53,6 +53,9 @@ func (m *Manifest) ListLostPartitions(write BlockWrite) (lost []string) {
 	return lost
 }
 
+// PrecedesVoid reports whether write can be from before the last void.
+func (m *Manifest) PrecedesVoid(write BlockWrite) bool { return write.GetRange("").Min < m.VoidedAt }
+
 // isRemoved reports whether a tombstone contains rows, or no single part does. The range of a merged file can
 // span the tombstone of other rows. Once a void has split it, the survivors get records of their own.
 func (m *Manifest) isRemoved(rows Range) bool {

@@ -264,6 +264,8 @@ type Verdict struct {
 	// ForgottenPartitions, or rows that the TTL covers. Only a reservation sets them, and Equal ignores them.
 	MayBeForgotten      bool     `cbor:"121,keyasint,omitempty"`
 	ForgottenPartitions []string `cbor:"122,keyasint,omitempty"`
+	// PrecedesVoid says that a record of the block's own ID precedes the last void. Equal ignores it.
+	PrecedesVoid bool `cbor:"123,keyasint,omitempty"`
 }
 
 // Equal reports whether both verdicts ask for the same writes.

@@ -111,7 +111,7 @@ const (
 	MisplacedRange                         // Its first offset belongs to another shard.
 	ReleasedRange                          // Its offsets are being handed over.
 	PausedRange
-	UndecidedRange // An earlier batch of the reservation overlaps it, or the leader's catalog is behind. A retry decides it.
+	UndecidedRange // An earlier batch of the reservation overlaps it, or the leader lacks the newest catalog or the voided batches. A retry decides it.
 	TooManyStreams
 	TooManyGaps
 	PartialRange // It begins within a PartialBatch, and has other boundaries, values or partitions.
@@ -126,6 +126,8 @@ type RangeRefusal struct {
 	// the end of the segment, if that has none. For PartialRange it is the partial batch.
 	Gap   schema.OffsetRange `cbor:"2,keyasint,omitzero"`
 	Pause PauseCause         `cbor:"3,keyasint,omitempty"`
+	// Lost, unless it is empty, contains those offsets of an overlapping batch, before Gap, whose batches lack voided rows.
+	Lost schema.OffsetRange `cbor:"4,keyasint,omitzero"`
 }
 
 // IsFinal reports whether the refusal states that offsets are consumed, so that no attempt of the batch can be logged any more.

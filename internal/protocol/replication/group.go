@@ -18,6 +18,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/mergeplan"
+	"lodestone.example/lodestone.git/internal/protocol/stream"
 )
 
 const (
@@ -71,6 +72,8 @@ type Config struct {
 	PreferredLeader int
 	// MaxBlockedJitter bounds a random delay of the next campaign of a group that waits for an operator. Each one reads the registry.
 	MaxBlockedJitter time.Duration
+	// GetVoidedBatches is that of reservation.Shard. It must not block.
+	GetVoidedBatches func(*manifest.Manifest) *stream.VoidedBatches
 	// ManualRestore reserves the republication of a registry for an operator's command.
 	ManualRestore  bool
 	IsEtcdExternal bool // See topology.Topology.

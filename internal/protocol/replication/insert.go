@@ -26,6 +26,7 @@ func (g *Group) describeShard() reservation.Shard {
 	return reservation.Shard{
 		State: g.manifest, Table: g.table, ClockSeconds: g.advanceWindowClock(), Elapsed: g.clock.Elapsed, IsChangeInFlight: g.isChangeInFlight(),
 		FindBlockWrites: g.findBlockWrites, PartLimit: g.getPartLimit(), FormatVersion: g.config.FormatVersion.Get(),
+		GetVoidedBatches: g.config.GetVoidedBatches,
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -131,7 +132,34 @@ func (t *Tickets) deduplicateBlock(shard Shard, block manifest.Block) (manifest.
 	if !block.Stream.IsZero() {
 		verdict = stream.Shard{State: shard.State, Table: shard.Table, Proposed: t.pendingRanges, ProposedPartial: t.pendingPartialRanges}.Decide(block, verdict, indexed)
 	}
+	if shard.State.VoidedAt == 0 {
+		return verdict, existing, nil
+	}
+	verdict.PrecedesVoid = slices.ContainsFunc(indexed, func(write manifest.BlockWrite) bool { return write.ID == block.ID && shard.State.PrecedesVoid(write) })
+	if err := t.markLostOffsets(shard, block, &verdict); err != nil {
+		return manifest.Verdict{}, nil, refuseUnreadableIndex(err)
+	}
 	return verdict, existing, nil
+}
+
+// markLostOffsets keeps an overlap from telling a producer that those offsets of block are saved whose rows a void has removed.
+func (t *Tickets) markLostOffsets(shard Shard, block manifest.Block, verdict *manifest.Verdict) (err error) {
+	passed := block.Stream
+	passed.To = min(passed.To, verdict.Range.Gap.From)
+	if verdict.Range.Cause != manifest.OverlappingRange || verdict.HasLostRows || block.IsFromFile || passed.IsEmpty() {
+		return nil
+	}
+	batches := shard.GetVoidedBatches(shard.State)
+	if batches == nil {
+		verdict.Range = manifest.RangeRefusal{Cause: manifest.UndecidedRange}
+		return nil
+	}
+	verdict.Range.Lost, err = batches.FindLostOffsets(shard.State, passed, func(id schema.BlockID) (indexed, pending []manifest.BlockWrite, err error) {
+		indexed, err = shard.FindBlockWrites(id)
+		return indexed, t.pendingWrites[id], err
+	})
+	verdict.HasLostRows = !verdict.Range.Lost.IsEmpty()
+	return err
 }
 
 func refuseUnreadableIndex(err error) *Refusal {

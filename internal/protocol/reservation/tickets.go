@@ -39,6 +39,8 @@ type Shard struct {
 	IsChangeInFlight bool
 	// FindBlockWrites returns the applied records about a block ID.
 	FindBlockWrites func(schema.BlockID) ([]manifest.BlockWrite, error)
+	// GetVoidedBatches returns those of State, or nil until the index has been searched for them.
+	GetVoidedBatches func(*manifest.Manifest) *stream.VoidedBatches
 	PartLimit
 }
 

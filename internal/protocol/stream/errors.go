@@ -30,7 +30,7 @@ func (e *RefusalError) Unwrap() error { return e.cause }
 
 // NewRefusalError explains why the batch with offsets was not written.
 func NewRefusalError(table *schema.Table, offsets schema.StreamRange, refusal manifest.RangeRefusal) error {
-	code, reason := MovingCode, "a concurrent batch has some of them, or the shard's leader lacks the newest catalog"
+	code, reason := MovingCode, "a concurrent batch has some of them, or the shard's leader lacks the newest catalog, or is searching for voided batches"
 	switch refusal.Cause {
 	case manifest.OverlappingRange, manifest.SupersededRange:
 		code, reason = OverlapCode, "some are consumed already, or follow a move of the stream; "+describeGap(refusal.Gap)
@@ -58,6 +58,10 @@ func NewRefusalError(table *schema.Table, offsets schema.StreamRange, refusal ma
 
 // NewLostRowsError is the error for a manifest.RefusedRange with HasLostRows. Its code differs from OverlapCode, at which a producer continues.
 func NewLostRowsError(offsets schema.StreamRange, refusal manifest.RangeRefusal) error {
+	if lost := refusal.Lost; !lost.IsEmpty() {
+		return errcode.New(errcode.BadArguments, "%s were not stored: some are consumed, but a forced restore has given up rows between lost_from=%d and lost_to=%d: "+
+			"send the rows of that range that the table lacks with an insert_deduplication_token, and then %s", offsets, lost.From, lost.To, describeGap(refusal.Gap))
+	}
 	return errcode.New(errcode.BadArguments, "%s are consumed, but a forced restore has given up rows of this batch, and nothing was stored now: "+
 		"send the rows that the table lacks with an insert_deduplication_token, and then %s", offsets, describeGap(refusal.Gap))
 }

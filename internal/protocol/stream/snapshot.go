@@ -28,6 +28,8 @@ type Snapshot struct {
 	PartialBatches map[string][]schema.OffsetRange `cbor:"8,keyasint,omitempty"`
 	// MayLackRows says that salvage is pending, or that a replica has not rejoined since a forced restore.
 	MayLackRows bool `cbor:"6,keyasint,omitempty"`
+	// HasVoid says that consumed offsets can lack their rows. Only a batch that is sent to the shard learns which.
+	HasVoid bool `cbor:"20,keyasint,omitempty"`
 }
 
 // TakeSnapshot returns the applied state, or nil if the node's catalog is not the one that the shard follows.
@@ -42,7 +44,7 @@ func (s Shard) TakeSnapshot(selector Selector, sourceEndOffsets map[string]uint6
 	return &Snapshot{
 		Version: s.State.Version, GenerationID: s.State.GenerationID, Pause: FindPause(s.State, s.Table),
 		Consumed: selectStreams(selector, s.State.Consumed), EndTags: selectStreams(selector, s.State.EndTags),
-		SourceEndOffsets: selectStreams(selector, sourceEndOffsets), PartialBatches: partial,
+		SourceEndOffsets: selectStreams(selector, sourceEndOffsets), PartialBatches: partial, HasVoid: s.State.VoidedAt != 0,
 	}
 }
 

@@ -64,10 +64,8 @@ func (s Shard) Decide(block manifest.Block, byID manifest.Verdict, indexed []man
 
 // hasLostRows reports whether a void has removed a partition of this very batch, and nothing has returned it or reassigned offsets since.
 func (s Shard) hasLostRows(block manifest.Block, byID manifest.Verdict, indexed []manifest.BlockWrite) bool {
-	isAbsent := func(id string) bool { return !slices.Contains(byID.SavedPartitions, id) }
 	return !block.IsFromFile && slices.ContainsFunc(indexed, func(write manifest.BlockWrite) bool {
-		return write.HasContentOf(block.BlockIdentity) && write.Position.Index >= s.State.ReassignedAt &&
-			slices.ContainsFunc(s.State.ListLostPartitions(write), isAbsent)
+		return write.HasContentOf(block.BlockIdentity) && lacksVoidedRows(s.State, write, byID.SavedPartitions)
 	})
 }
 

@@ -208,7 +208,7 @@ func (i *insertRun) attempt(ctx context.Context) (replication.Reply, error) {
 	defer stopRenewals()
 	staging := i.newStagedAttempt(i.group, grant.Ticket)
 	staging.request.IsDelivery = i.IsDelivery
-	parts, err := i.buildAndSend(ctx, grant.Delay, selections, staging)
+	parts, err := i.buildAndSend(ctx, grant, selections, staging)
 	if err != nil {
 		go i.releaseTicket(context.WithoutCancel(ctx), i.group, grant.Ticket, false)
 		return replication.Reply{}, err
@@ -256,10 +256,10 @@ func (i *insertRun) commit(ctx context.Context, commit *replication.Commit) repl
 	return reply
 }
 
-// buildAndSend waits for delay, builds the parts of selections, and starts their transfers.
-func (i *insertRun) buildAndSend(ctx context.Context, delay time.Duration, selections []Selection, staging *stagedAttempt) (staged []insertion.Part, err error) {
+// buildAndSend waits for grant.Delay, builds the parts of selections, and starts their transfers.
+func (i *insertRun) buildAndSend(ctx context.Context, grant replication.Reply, selections []Selection, staging *stagedAttempt) (staged []insertion.Part, err error) {
 	startTime := time.Now()
-	if delay > 0 && !wait.Sleep(ctx, delay) {
+	if grant.Delay > 0 && !wait.Sleep(ctx, grant.Delay) {
 		return nil, ctx.Err()
 	}
 	i.recordStage(insertstage.Merges, startTime)
@@ -272,7 +272,7 @@ func (i *insertRun) buildAndSend(ctx context.Context, delay time.Duration, selec
 	request := staging.request
 	for _, part := range parts {
 		newPart := manifest.NewPart{Partition: part.PartitionID, RowCount: part.RowCount, AttemptIDSum: part.AttemptIDSum, SizeBytes: uint64(part.getSize())}
-		request.Parts, request.BlockIDs = append(request.Parts, newPart), append(request.BlockIDs, i.Blocks[part.Blocks[0]].ID)
+		request.Parts, request.BlockIDs = append(request.Parts, newPart), append(request.BlockIDs, i.decisions.ChooseStagedID(grant, part.Blocks))
 		staged = append(staged, insertion.Part{NewPart: newPart, Blocks: part.Blocks})
 	}
 	i.staged = append(i.staged, staging)

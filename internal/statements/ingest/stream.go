@@ -91,7 +91,7 @@ func (i *Insert) saveStreamBatch(ctx context.Context, target insertid.Identity) 
 }
 
 // extendOverlap returns refusal with the first unconsumed offset of the whole stream, because a shard knows only its own segment.
-// If another shard does not answer, the producer learns that offset in two steps.
+// If another shard does not answer, or one has to compare the offsets with its voided rows, the producer learns that offset in two steps.
 func (i *Insert) extendOverlap(ctx context.Context, refusal error) error {
 	offsets, catalog := i.options.Stream, i.table.GetStreamCatalog()
 	placement := stream.GetPlacement(catalog, offsets.Name)
@@ -103,6 +103,11 @@ func (i *Insert) extendOverlap(ctx context.Context, refusal error) error {
 	snapshots, err := i.service.config.Streams.ReadStreamsOfShards(ctx, i.table.UUID, placement.ListShards(), stream.Selector{Names: []string{offsets.Name}})
 	if err != nil {
 		return refusal
+	}
+	for _, snapshot := range snapshots {
+		if snapshot != nil && snapshot.HasVoid {
+			return refusal
+		}
 	}
 	progress := stream.GetProgress(catalog, offsets.Name, snapshots)
 	extended := manifest.RangeRefusal{Cause: manifest.OverlappingRange, Gap: progress.FindGap(offsets.From)}
