@@ -26,8 +26,8 @@ The verdicts are those of [a model that wrote none of the code](check-documented
 | Case | The harmless history with the same evidence | What a refusal would stop | Test | Verdict |
 | --- | --- | --- | --- | --- |
 | LOSS-210: distinct equal inserts without tokens count once | The reply to the first 500 was lost, and the client retries after another has sent -500. The bytes, the node and the times are the same. | Every retry without a token, whose success is the purpose of the engine. | `TestExpectedFailureDistinctEqualInsertWithoutTokenCountsOnce` | Stands |
-| WRONG-210: a retry with a token after `DROP PARTITION` | An operator drops a partition, and runs its loader again with the same files and tokens. Both can follow the drop at once, or after hours. The server cannot see whether a reply arrived. | Every such reload, which P2 promises. A refusal for a time would be retried, and only delay the same result. | `TestExpectedFailureRetryWithTokenIsStoredAgainAfterDropOrExchange` | Stands: a reply that the network loses leaves no trace, and the reload is promised. |
-| WRONG-210: after `EXCHANGE` or `RENAME` | A producer replays its batches into the rebuilt table, which lacks them. Whether that table has the rows under another identity, as after `INSERT ... SELECT`, is not recorded for each token. | That replay, and each load of the same batches into an exchanged staging table. A duplicate would lose their rows. | The same | **Does not stand**, by reading. The histories are equal, but the earlier table of that name still has the token. A refusal of only those tokens stops replays after a rename, not ordinary traffic. It is a trade, and is not built. |
+| WRONG-210: a retry with a token after `DROP PARTITION` | An operator drops a partition, and runs its loader again with the same files and tokens. Both can follow the drop at once, or after hours. The server cannot see whether a reply arrived. | Every such reload, which P2 promises. A refusal for a time would be retried, and only delay the same result. | `TestExpectedFailureRetryWithTokenIsStoredAgainAfterDrop` | Stands: a reply that the network loses leaves no trace, and the reload is promised. |
+| WRONG-210: after `EXCHANGE` or `RENAME` | A producer replays its batches into the rebuilt table, which lacks them. Whether that table has the rows under another identity, as after `INSERT ... SELECT`, is not recorded for each token. | That replay, and each load of the same batches into an exchanged staging table. A duplicate would lose their rows. | `TestRetryWithTokenAcrossRenameIsRefused` | **Does not stand**, by reading. The histories are equal, but the earlier table of that name still has the token. A refusal of only those tokens stops replays after a rename, not ordinary traffic. [It is now built](bugs/WRONG-210.md). |
 | WRONG-208: `2027030410` | A Unix time of March 2034. A column of such values equals one of a few seconds in that month. | [About 0.9% of the seconds](ambiguous-input.md) of 15 months | `TestExpectedFailureHourOfTenDigitsIsUnixTime` | Stands: in those months nearly every batch has such a second. |
 | [WRONG-45](bugs/WRONG-45.md): an empty field in CSV, then in TSV | The first insert had no value, and a second has an empty string. [A build that equated them](bugs/LOSS-54.md) discarded one of the distinct inserts `1,` and `1,""`. | Only inserts that differ in that field alone, so this is a failed attempt rather than an impossibility. A lookup like that of [WRONG-209](bugs/WRONG-209.md) was not built: it would hash each insert twice, and give one with an empty string a second shard to depend on, for good. | `TestAbsentAndEmptySkippedFieldsAreDistinct` | Does not stand, as its row says |
 | [WRONG-81](bugs/WRONG-81.md): a fallback token of v0.3, in other bytes after the window | An equal insert with another fallback token. [The record cannot show the token.](fallback-token-origin.md#attempts-that-76083bc-has-saved) | Every equal insert with a new fallback token, at any age | `TestFallbackTokenOfPreviousReleaseMatchesOnlyItsBytesAfterWindow` | **Does not stand**, by reading. The histories are equal, but the refusal can be limited to tables without a `DigestKeyID`, like the hold of WRONG-98, and to those with such a default. It is not built. |

@@ -268,6 +268,9 @@ func (n *node) assembleServices(budget memoryBudget) error {
 		ReadShardSize: shards.ReadSize, LookUpFormerHomes: shards.LookUpFormerHomes, QueueShards: shards, CheckHead: n.host.CheckHead,
 		FormatVersion: n.host.GetFormatVersion, FindTable: findTable, Catalog: tables, MayHaveOlderInserts: n.host.MayHaveOlderInserts(), ApplyDiskReserve: n.host.ApplyDiskReserve,
 		SpillDirectory: filepath.Join(n.DataDirectory, "tmp", "ingest"), RepeatRemoval: n.host.RepeatRemoval, CheckViews: view.CheckRows, MemoryBytes: budget.ingestBytes,
+		ListPredecessors: func(table *schema.Table, listPartitionIDs func() []string, unixTime int64) []*schema.Table {
+			return tables.GetState().ListPredecessors(table, listPartitionIDs, unixTime)
+		},
 		CheckRestoredDeletes: func(ctx context.Context, table *schema.Table, rows *column.Block) error {
 			return statements.CheckRestoredDeletes(ctx, table, rows)
 		}})

@@ -94,18 +94,20 @@ func TestExpectedFailureDistinctEqualInsertWithoutTokenCountsOnce(t *testing.T) 
 }
 
 // Each repeat is also the request of a deliberate reload, which has to store its rows.
-func TestExpectedFailureRetryWithTokenIsStoredAgainAfterDropOrExchange(t *testing.T) {
+func TestExpectedFailureRetryWithTokenIsStoredAgainAfterDrop(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
 	const definition = "(id UInt8) PARTITION BY id ORDER BY id"
 	insert := []client.Request{{Query: "INSERT INTO t VALUES (1)", Token: "batch"}}
-	runStatements(t, node, "CREATE TABLE t "+definition, "CREATE TABLE second "+definition, "CREATE TABLE third "+definition)
+	runStatements(t, node, "CREATE TABLE t "+definition, "CREATE TABLE second "+definition)
 	checkNewInserts(t, node, insert)
-	for _, statement := range []string{"ALTER TABLE t DROP PARTITION 1", "EXCHANGE TABLES t AND second", "RENAME TABLE t TO previous, third TO t"} {
+	for _, statements := range [][]string{
+		{"ALTER TABLE t DROP PARTITION 1"}, {"EXCHANGE TABLES t AND second", "DROP TABLE second"}, {"RENAME TABLE t TO previous", "CREATE TABLE t " + definition},
+	} {
 		checkDuplicates(t, node, insert)
-		node.Query(t, statement)
+		runStatements(t, node, statements...)
 		checkNewInserts(t, node, insert)
-		checkRowCount(t, node, statement, 1)
+		checkRowCount(t, node, statements, 1)
 	}
 }
 

@@ -23,7 +23,7 @@ var implementedDefinitions = map[string]definition{
 	"insert_fallback_token": define(stringType, "", func(s *Settings) *string { return &s.InsertFallbackToken },
 		"The token of an insert that has none, unless the table recognizes it by its supplied values."),
 	"insert_is_first_attempt": define(boolType, "0", func(s *Settings) *bool { return &s.InsertIsFirstAttempt },
-		"No earlier request had this insert_fallback_token, so other shards are not asked for it."),
+		"No earlier request had this insert_fallback_token, so other shards are not asked for it. Nor is a table that had the name before a RENAME or EXCHANGE asked for any token."),
 	"deduplicate_insert": define(newEnumType("backward_compatible_choice", "enable", "disable"), "backward_compatible_choice",
 		func(s *Settings) *string { return &s.DeduplicateInsert }, "enable and disable override insert_deduplicate and async_insert_deduplicate."),
 	"deduplicate_insert_select": define(newEnumType("enable_when_possible", "enable_even_for_bad_queries", "force_enable", "disable"),

@@ -68,7 +68,7 @@ func (c *Catalog) Execute(ctx context.Context, statement sql.Statement, sessionD
 func (c *Catalog) planStatement(state *ddl.State, statement sql.Statement, sessionDatabase string) (ddl.Entry, error) {
 	request := ddl.Request{FormatVersion: c.config.FormatVersion, Statement: statement, Database: sessionDatabase, Topology: c.config.Topology}
 	request.DescribeQuery, request.CheckProjection, request.CheckRollup = c.config.DescribeQuery, c.config.CheckProjection, c.config.CheckRollup
-	request.UUID, request.ShardCount = c.generateTableUUID(state), c.config.Topology.GetShardCount()
+	request.UUID, request.UnixTime, request.ShardCount = c.generateTableUUID(state), time.Now().Unix(), c.config.Topology.GetShardCount()
 	return ddl.Plan(state, request)
 }
 

@@ -91,6 +91,9 @@ func (i *Insert) saveRows(ctx context.Context) outcome {
 			return outcome{isDuplicate: result.Duplicate, err: result.Err}
 		})
 	}
+	if err := i.checkPredecessors(ctx); err != nil {
+		return outcome{err: err}
+	}
 	for candidate := range i.hasher.ListTokenIdentities() {
 		if candidate.Refusal != nil && i.canQueue() {
 			continue // Such a table has no record of an earlier release.

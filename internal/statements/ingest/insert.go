@@ -34,7 +34,7 @@ type Options struct {
 	SourceEndOffset uint64 // See manifest.Block.
 	FollowsStart    bool   // See manifest.Block.
 	MustBeEmpty     bool   // insert_stream_is_empty.
-	// IsFallbackTokenUnused says that no earlier attempt with the FallbackToken can have been saved.
+	// IsFallbackTokenUnused says that no earlier attempt with the FallbackToken can have been saved, and none with the Token in another table.
 	IsFallbackTokenUnused bool
 	// User is the result of currentUser() in a default.
 	User string

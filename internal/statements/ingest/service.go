@@ -11,6 +11,7 @@
 //	siblings.go   refuses a retry after a change of the views that share a target
 //	spill.go      writes sorted runs to disk if the rows do not fit in memory
 //	commit.go     selects the identity, from package insertid for a token and from package contentid for content
+//	predecessors.go refuses a token that the earlier table of the same name has
 //	queue.go      saves an insert with a token in another shard while bypass.go finds its home down or slow
 //	forward.go    sends a small insert to the leader of its shard, where more of them meet
 //	combiner.go   groups the inserts that wait for the same shard
@@ -126,6 +127,8 @@ type Config struct {
 	CheckRestoredDeletes func(ctx context.Context, table *schema.Table, rows *column.Block) error
 	// FindTable returns this node's current definition of a table, or nil. It must not block.
 	FindTable func(uuid string) *schema.Table
+	// ListPredecessors, if not nil, is ddl.State.ListPredecessors of this node's catalog.
+	ListPredecessors func(table *schema.Table, listPartitionIDs func() []string, unixTime int64) []*schema.Table
 	// ReadShardSize is shard.Client.ReadSize. Only a node with a Shard needs it.
 	LookUpFormerHomes func(context.Context, *schema.Table, shard.Block, []int) (int, shard.Outcome)
 	ReadShardSize     func(context.Context, manifest.GroupID) (sizeBytes uint64, err error)

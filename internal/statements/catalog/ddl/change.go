@@ -35,6 +35,8 @@ type Change struct {
 	Databases        []*Database `json:"databases,omitempty"`
 	DroppedDatabases []string    `json:"dropped_databases,omitempty"`
 	Tables           []*Table    `json:"tables,omitempty"` // New or changed. A table keeps its operations.
+	// RenameUnixTime is the time of a statement that gives Tables other names, and drops none. It needs cluster format version 5.
+	RenameUnixTime int64 `json:"rename_unix_time,omitempty"`
 	// The other fields identify tables by UUID.
 	DroppedTables []string                                 `json:"dropped_tables,omitempty"`
 	Operations    map[string][]manifest.PartitionOperation `json:"operations,omitempty"`
@@ -133,7 +135,7 @@ func (s *State) Apply(changes ...*Change) *State {
 	next := &State{
 		Version: s.Version + uint64(len(changes)), databases: maps.Clone(s.databases), tables: maps.Clone(s.tables),
 		tablesByUUID: maps.Clone(s.tablesByUUID), tombstones: s.tombstones, lastDrop: s.lastDrop, FormatVersion: s.FormatVersion, DigestKey: s.DigestKey,
-		Nodes: s.Nodes, UsedShardCount: s.UsedShardCount, lastDroppedTable: s.lastDroppedTable, lastFormerName: s.lastFormerName,
+		Nodes: s.Nodes, UsedShardCount: s.UsedShardCount, lastDroppedTable: s.lastDroppedTable, lastFormerName: s.lastFormerName, lastRename: s.lastRename,
 	}
 	for _, change := range changes {
 		next.applyChange(change)
@@ -167,6 +169,7 @@ func (s *State) applyChange(change *Change) {
 			if name := GetName(previous.Definition); name != GetName(updated.Definition) {
 				s.releaseName(previous)
 				s.rememberFormerName(previous)
+				s.rememberRename(previous, &updated, change.RenameUnixTime)
 			}
 		}
 		if other := s.tables[GetName(updated.Definition)]; other != nil && other.Definition.UUID != updated.Definition.UUID {

@@ -25,6 +25,7 @@ type Request struct {
 	Statement       sql.Statement
 	Database        string             // Of the session.
 	UUID            string             // Random. It identifies the table that the statement creates.
+	UnixTime        int64              // Of the statement.
 	ShardCount      int                // Of the cluster.
 	Topology        *topology.Topology // It has at least ShardCount shards. With nil, the change records no nodes.
 	FormatVersion   clusterformat.Source

@@ -59,6 +59,9 @@ func (p *planner) publishTable(statement *PublishTable) error {
 			}
 		}
 	}
+	if p.replaced == nil {
+		p.recordRenameTime()
+	}
 	definition := p.changeTable(staged.UUID).Definition
 	definition.Name = name.Name
 	p.describeEffect("RENAME TABLE %s TO %s", statement.StagingName, name)
@@ -95,6 +98,7 @@ func (p *planner) renameTables(statement *sql.Rename, allowsDeletedRows bool) er
 		p.awaitDrops(to)
 		renamed.tables[to], names = table, append(names, from, to)
 	}
+	p.recordRenameTime()
 	for _, name := range names {
 		if table := renamed.tables[name]; table != nil && GetName(table.Definition) != name {
 			if err := p.renameTable(table, name); err != nil {

@@ -1,8 +1,13 @@
 package ddl
 
 import (
+	"slices"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
 )
 
@@ -43,4 +48,34 @@ func TestChangeOfViewFencesOnlyReads(t *testing.T) {
 			t.Errorf("%s: %+v, expected only a read fence, at version 2", text, table)
 		}
 	}
+}
+
+func TestPredecessorsAreBounded(t *testing.T) {
+	const renameTime = 1_800_000_000
+	c := newTestCatalog(t, "CREATE TABLE t (x UInt8) ORDER BY x")
+	exchange := func(name string, formatVersion clusterformat.Version) {
+		require.NoError(t, c.execute(t, "CREATE TABLE "+name+" (x UInt8) ORDER BY x"))
+		statement := &sql.Rename{IsExchange: true, Pairs: []sql.RenamePair{{From: sql.TableName{Name: "t"}, To: sql.TableName{Name: name}}}}
+		entry, err := Plan(c.state, Request{Statement: statement, UnixTime: renameTime, FormatVersion: func() clusterformat.Version { return formatVersion }})
+		require.NoError(t, err)
+		c.state = c.state.Apply(entry.Change)
+	}
+	requireNames := func(unixTime int64, expected ...string) {
+		t.Helper()
+		predecessors := c.state.ListPredecessors(findDefinition(c, "t").Definition, func() []string { return []string{"all"} }, unixTime)
+		if actual := column.MapSlice(predecessors, func(table *schema.Table) string { return table.Name }); !slices.Equal(actual, expected) {
+			t.Fatalf("predecessors after %d s: %v, expected %v", unixTime-renameTime, actual, expected)
+		}
+	}
+	exchange("a", clusterformat.Version4) // A node of v0.4 cannot decode the time.
+	requireNames(renameTime)
+	for _, name := range []string{"b", "c", "d", "e", "f"} {
+		exchange(name, clusterformat.Version5)
+	}
+	requireNames(renameTime+predecessorSeconds-1, "f", "e", "d", "c")
+	requireNames(renameTime + predecessorSeconds)
+	requireNames(renameTime - predecessorSeconds) // The clock of the renaming node was ahead.
+
+	findDefinition(c, "t").Definition.Restored = &schema.Restored{LineageUUID: findDefinition(c, "f").Definition.UUID}
+	requireNames(renameTime, "e", "d", "c", "b")
 }

@@ -132,6 +132,7 @@ type State struct {
 
 	lastDroppedTable *droppedTable
 	lastFormerName   *formerName
+	lastRename       *tableRename
 }
 
 // tableDrop is an element of the immutable list of dropped tables, which starts with the latest.
