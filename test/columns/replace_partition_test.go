@@ -90,8 +90,6 @@ func testStatementsCoverCopy(s *session) {
 	s.expectSums("days_source", "1 3 104; 2 3 6")
 	s.run("ALTER TABLE days DROP PARTITION 1")
 	s.expectSums("days", "2 3 6")
-	// The end of the DELETE changes the table, which interrupts a load. See journal/bugs/OTHER-944.md.
-	s.Nodes[0].WaitForResult(s.t, "SELECT is_done FROM system.mutations WHERE table = 'days'", "1")
 	s.run(onCluster + "ATTACH BACKUP 'one' PARTITION 1")
 	s.expectSums("days", "1 3 104; 2 3 6")
 	s.run("ALTER TABLE days REPLACE PARTITION 1 FROM days")

@@ -50,7 +50,47 @@ func (x *execution) loadBackup(ctx context.Context, table *schema.Table, stateme
 	if err := x.checkShardCount(table); err != nil && (statement.Cluster != "" || !request.AllowsNewerRows) {
 		return err
 	}
-	nodes, copies, err := x.findBackupCopies(ctx, table, x.listNodes(table, statement.Cluster != ""), request)
+	var nodes []topology.Node
+	table, err := x.repeatAfterDeleteProgress(ctx, table, func(table *schema.Table) (err error) {
+		request.TableVersion = table.Version
+		nodes, err = x.checkBackup(ctx, table, x.listNodes(table, statement.Cluster != ""), expectedRowCount, request)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	// The checks are not repeated from here, because they would take the loaded rows of an earlier version for those of clients.
+	request.Action = loadBackupAction
+	_, err = x.repeatAfterDeleteProgress(ctx, table, func(table *schema.Table) error {
+		request.TableVersion = table.Version
+		return x.maintainOnNodes(ctx, nodes, request)
+	})
+	return err
+}
+
+// repeatAfterDeleteProgress runs step, which needs one version of table throughout, and repeats it with the new definition while only
+// the end of a delete or the start of an expiry interrupts it. It returns the definition of the last attempt.
+func (x *execution) repeatAfterDeleteProgress(ctx context.Context, table *schema.Table, step func(*schema.Table) error) (*schema.Table, error) {
+	for {
+		err := step(table)
+		if !errcode.Is(err, errcode.Unfinished) || ctx.Err() != nil {
+			return table, err
+		}
+		state, confirmError := x.config.Catalog.ConfirmAfterError(ctx, err)
+		if confirmError != nil {
+			return table, err
+		}
+		current := state.FindTableByUUID(table.UUID)
+		if current == nil || !current.HasOnlyDeleteProgressSince(table) {
+			return table, err
+		}
+		table = current.Definition
+	}
+}
+
+// checkBackup returns those of nodes that have the backup, unless it must not be loaded.
+func (x *execution) checkBackup(ctx context.Context, table *schema.Table, nodes []topology.Node, expectedRowCount *uint64, request maintenanceRequest) ([]topology.Node, error) {
+	holders, copies, err := x.findBackupCopies(ctx, table, nodes, request)
 	if err == nil {
 		err = cmp.Or(replay.CheckBackupIsComplete(copies, expectedRowCount), replay.CheckBackupCopiesAgree(copies))
 	}
@@ -58,13 +98,9 @@ func (x *execution) loadBackup(ctx context.Context, table *schema.Table, stateme
 		err = replay.CheckBackupHasPartitions(slices.Concat(copies...), request.LoadedPartitionIDs)
 	}
 	if err == nil && !request.AllowsNewerRows {
-		err = x.checkBackupTarget(ctx, table, nodes, slices.Concat(copies...), request)
+		err = x.checkBackupTarget(ctx, table, holders, slices.Concat(copies...), request)
 	}
-	if err != nil {
-		return err
-	}
-	request.Action = loadBackupAction
-	return x.maintainOnNodes(ctx, nodes, request)
+	return holders, err
 }
 
 // findBackupCopies returns those of nodes that have the backup, and their inspections for each shard. Every shard of nodes needs a copy,

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
@@ -54,6 +55,16 @@ func (t *Table) applyDeleteChange(change *DeleteChange) {
 	if len(state.Pending) == 0 {
 		state.Pending = nil
 	}
+}
+
+// HasOnlyDeleteProgressSince reports whether a delete has ended or an expiry has begun since earlier, a definition of t, and nothing else
+// has changed the table. Both happen without a statement of a client.
+func (t *Table) HasOnlyDeleteProgressSince(earlier *schema.Table) bool {
+	current := *t.Definition
+	hasProgress := current.Deletes.FinishedVersion > earlier.Deletes.FinishedVersion || current.Deletes.GetLastVersion() > earlier.Deletes.GetLastVersion()
+	isLater := func(operation manifest.PartitionOperation) bool { return operation.Version > earlier.Version } // A DELETE has an operation.
+	current.Version, current.Deletes = earlier.Version, earlier.Deletes
+	return hasProgress && t.OperationsAfter <= earlier.Version && !slices.ContainsFunc(t.Operations, isLater) && reflect.DeepEqual(&current, earlier)
 }
 
 // reissueDeletes follows the jump of the table's version in a forced generation. reopenedVersion is from Change.ReopenedDeletes, or 0.

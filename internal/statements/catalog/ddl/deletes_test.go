@@ -39,3 +39,39 @@ func TestForcedGenerationReissuesUnfinishedDeletes(t *testing.T) {
 		}
 	}
 }
+
+func TestStatementOfClientIsNoDeleteProgress(t *testing.T) {
+	for statement, expected := range map[string]bool{
+		"": true, "ALTER TABLE source DROP PARTITION 1": true, "ALTER TABLE t DROP PARTITION 1": false, "TRUNCATE TABLE t": false,
+		"ALTER TABLE t DETACH PARTITION 1": false, "ALTER TABLE t ADD COLUMN y UInt8": false, "RENAME TABLE t TO other": false, "DELETE": false,
+	} {
+		c := newReplacementCatalog(t)
+		getTable := func() *Table { return c.state.FindTableByUUID(replacedUUID) }
+		deleteRows := func(id string) {
+			require.NoError(t, c.executeStep(&DeleteRows{Table: GetName(getTable().Definition), Definition: getTable().Definition, Delete: schema.Delete{ConditionID: id}}))
+		}
+		deleteRows("first")
+		earlier := getTable().Definition
+		if getTable().HasOnlyDeleteProgressSince(earlier) {
+			t.Fatal("an unchanged table has progress")
+		}
+		if statement == "DELETE" {
+			deleteRows("second")
+		} else if statement != "" {
+			require.NoError(t, c.execute(t, statement))
+		}
+		require.NoError(t, c.executeStep(&FinishDeletes{TableUUID: replacedUUID, Version: earlier.Version}))
+		if actual := getTable().HasOnlyDeleteProgressSince(earlier); actual != expected {
+			t.Errorf("after %q and the end of a delete: %t, expected %t", statement, actual, expected)
+		}
+	}
+}
+
+func TestExpiryIsDeleteProgress(t *testing.T) {
+	c := newTestCatalog(t, "CREATE TABLE t (day Date) ORDER BY tuple() TTL day + INTERVAL 1 DAY")
+	earlier := c.state.FindTableByUUID(replacedUUID).Definition
+	require.NoError(t, c.executeStep(&ExpireRows{TableUUID: replacedUUID, UnixTime: 1}))
+	if table := c.state.FindTableByUUID(replacedUUID); !table.HasOnlyDeleteProgressSince(earlier) {
+		t.Errorf("the start of an expiry is no progress: %+v", table.Definition.Deletes)
+	}
+}
