@@ -37,3 +37,29 @@ func TestCheckKafka(t *testing.T) {
 		}
 	}
 }
+
+// One message is voided, and a read during that disaster has all three. Two concurrent reads follow.
+func TestVoidBoundsVanishedMessagesOfAllReads(t *testing.T) {
+	for name, test := range map[string]struct {
+		laterMessages [2]uint64
+		expectedCount int
+	}{
+		"both lack one":      {[2]uint64{0b110, 0b110}, 0},
+		"one lacks one":      {[2]uint64{0b110, 0b111}, 0},
+		"one lacks two":      {[2]uint64{0b100, 0b111}, 1},
+		"each lacks another": {[2]uint64{0b011, 0b110}, 1},
+	} {
+		history := History{
+			DataLossFaults: []DataLossFault{buildVoidAt(5, kafkaTableName, 1)},
+			KafkaBatches:   []KafkaBatch{{Operation: succeedAt(0), ID: 1, MessageCount: 3}},
+			KafkaReads: []KafkaRead{
+				{Operation: succeedAt(10), Messages: map[uint64]uint64{1: 0b111}},
+				{Operation: succeedAt(20), Messages: map[uint64]uint64{1: test.laterMessages[0]}},
+				{Operation: succeedAt(20), Messages: map[uint64]uint64{1: test.laterMessages[1]}},
+			},
+		}
+		if violations := checkKafka(&history); len(violations) != test.expectedCount {
+			t.Errorf("%s: violations %v, expected %d", name, violations, test.expectedCount)
+		}
+	}
+}

@@ -23,7 +23,7 @@ func checkStreams(history *History) (violations []Violation) {
 			report(ErrorsAreRetryable, "offsets %v of stream %d: %s", answer.Sent, answer.Stream, answer.Operation)
 		}
 	}
-	var finalLosses [streamCount][]rowLoss
+	var voidedOffsets [streamCount][]uint64 // Of all reads, because a record that returns has also been given up.
 	for _, read := range history.StreamReads {
 		if read.Outcome != Succeeded {
 			continue
@@ -35,22 +35,23 @@ func checkStreams(history *History) (violations []Violation) {
 			report(RefusedIsAbsent, "every batch with offset %d of stream %d was refused: %s", offset, read.Stream, read.Operation)
 		}
 		absent, answer := listLostOffsets(history, read, answers[read.Stream])
-		if losses := describeLostRecords(answers[read.Stream], read.Stream, absent); areVoided(history, losses, read.End, streamTableName) {
-			if read.IsFinal && len(losses) > len(finalLosses[read.Stream]) {
-				finalLosses[read.Stream] = losses
-			}
+		if areVoided(history, describeLostRecords(answers[read.Stream], read.Stream, absent), read.End, streamTableName) {
+			voidedOffsets[read.Stream] = append(voidedOffsets[read.Stream], absent...)
 		} else {
 			report(ConsumedIsPresent, "stream %d lacks the offsets %v: %s; the answer that declared %v consumed: %s",
 				read.Stream, absent[:min(len(absent), 20)], read.Operation, answer.Consumed, answer.Operation)
 		}
 	}
+	var losses []rowLoss
 	for stream, streamAnswers := range answers {
+		slices.Sort(voidedOffsets[stream])
+		losses = append(losses, describeLostRecords(streamAnswers, uint64(stream), slices.Compact(voidedOffsets[stream]))...)
 		if read, batch, isFound := findOutdatedResume(history, streamAnswers); isFound {
 			report(ConsumedIsPresent, "stream %d has the end_offset %d: %s; the saved batch %v: %s", stream, read.EndOffset, read.Operation, batch.Sent, batch.Operation)
 		}
 	}
-	if losses := slices.Concat(finalLosses[:]...); !areVoided(history, losses, endOfTime, streamTableName) {
-		report(ReportIsTrue, "the streams together lack %d records, which is more than was voided", len(losses))
+	if !areVoided(history, losses, endOfTime, streamTableName) {
+		report(ReportIsTrue, "the reads of all streams together lack %d records, which is more than was voided", len(losses))
 	}
 	return violations
 }

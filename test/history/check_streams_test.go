@@ -71,6 +71,19 @@ func TestVoidedRecordCountsForOneStream(t *testing.T) {
 	}
 }
 
+func TestVoidBoundsRecordsOfAllReads(t *testing.T) {
+	for secondOffset, expectedCount := range map[uint64]int{5: 0, 6: 1} {
+		history := History{
+			DataLossFaults: []DataLossFault{buildVoidAt(5, streamTableName, 1, 5%streamPartitionCount, 6%streamPartitionCount)},
+			StreamAnswers:  []StreamAnswer{{Operation: succeedAt(10), Sent: OffsetRange{0, 8}, Consumed: OffsetRange{0, 8}}},
+			StreamReads:    []StreamRead{{Operation: succeedAt(20), EndOffset: 8, Absent: []uint64{5}}, {Operation: succeedAt(30), EndOffset: 8, Absent: []uint64{secondOffset}}},
+		}
+		if violations := checkStreams(&history); len(violations) != expectedCount {
+			t.Errorf("the reads lack 5 and %d: violations %v, expected %d", secondOffset, violations, expectedCount)
+		}
+	}
+}
+
 func TestCopyOfStreamIsComparedAfterVoid(t *testing.T) {
 	history := History{
 		StreamAnswers:  []StreamAnswer{{Operation: succeedAt(10), Sent: OffsetRange{0, 8}}},

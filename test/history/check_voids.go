@@ -50,42 +50,45 @@ func (v voidReport) canInclude(history *History, loss rowLoss) bool {
 // areVoided reports whether the voids of tableNames before end explain losses. The count of one disaster does not pay for rows that it cannot include.
 func areVoided(history *History, losses []rowLoss, end time.Duration, tableNames ...string) bool {
 	voids := listVoids(history, end, tableNames...)
-	// Each key is a set of indexes into voids, with one byte for each. Its value counts the lost rows that exactly those can include.
-	lostCounts := map[string]int{strings.Repeat("1", len(voids)): 0}
+	matching := voidMatching{voids: voids, assignedRows: make([][][]int, len(voids))}
 	for _, loss := range losses {
-		candidates := []byte(strings.Repeat("0", len(voids)))
+		var candidates []int
 		for index, void := range voids {
 			if void.canInclude(history, loss) {
-				candidates[index] = '1'
+				candidates = append(candidates, index)
 			}
 		}
-		lostCounts[string(candidates)] += loss.rowCount
-	}
-	for candidates := range lostCounts {
-		remainingCount := 0
-		for index, void := range voids {
-			if candidates[index] == '1' {
-				remainingCount += void.rowCount
+		for range loss.rowCount {
+			if !matching.assignRow(candidates, make([]bool, len(voids))) {
+				return false
 			}
-		}
-		for other, lostCount := range lostCounts {
-			if isSubset(other, candidates) {
-				remainingCount -= lostCount
-			}
-		}
-		if remainingCount < 0 {
-			return false
 		}
 	}
 	return true
 }
 
-// isSubset compares two sets of areVoided.
-func isSubset(subset, set string) bool {
-	for index := range len(set) {
-		if subset[index] > set[index] {
-			return false
+// voidMatching is a bipartite matching of lost rows with voids. A row is represented by the indexes of the voids that can include it.
+type voidMatching struct {
+	voids        []voidReport
+	assignedRows [][][]int // For each void, at most its rowCount.
+}
+
+// assignRow searches for an augmenting path: it assigns a row to one of candidates, and moves earlier rows to their other candidates if necessary.
+func (m *voidMatching) assignRow(candidates []int, isVisited []bool) bool {
+	for _, index := range candidates {
+		if isVisited[index] {
+			continue
+		}
+		isVisited[index] = true
+		rows := m.assignedRows[index]
+		if len(rows) < m.voids[index].rowCount {
+			m.assignedRows[index] = append(rows, candidates)
+			return true
+		}
+		if moved := slices.IndexFunc(rows, func(row []int) bool { return m.assignRow(row, isVisited) }); moved >= 0 {
+			rows[moved] = candidates
+			return true
 		}
 	}
-	return true
+	return false
 }

@@ -51,3 +51,14 @@ func TestVoidBoundsRowsThatReplacementLacks(t *testing.T) {
 		}
 	}
 }
+
+// Each pair of voids explains its own loss, and all four have enough rows, but the first three do not.
+func TestVoidsExplainEachUnionOfLosses(t *testing.T) {
+	history := History{DataLossFaults: []DataLossFault{buildVoidAt(10, "t", 1), buildVoidAt(20, "t", 1), buildVoidAt(30, "t", 1), buildVoidAt(40, "t", 9)}}
+	for firstCount, isExpected := range map[int]bool{1: true, 2: false} {
+		losses := []rowLoss{{attempts: []Operation{succeedAt(21), succeedAt(31)}, rowCount: firstCount}, {attempts: []Operation{succeedAt(11), succeedAt(21)}, rowCount: 2}}
+		if isAccepted := areVoided(&history, losses, 100, "t"); isAccepted != isExpected {
+			t.Errorf("%d rows in the first loss: accepted: %t, expected %t", firstCount, isAccepted, isExpected)
+		}
+	}
+}
