@@ -32,10 +32,10 @@ With six nodes and the client on two cores, one flood had 2 answers and no refus
 | Removed since 7895585f | Verdict |
 | --- | --- |
 | `TestLookupNeedsNoAdmission` | Its replacement was weaker, and hid HANG-710. `TestBurstOfLongQueriesDelaysNoLookup` restores the case. |
-| `TestOverloadFinishesSomeScansAndRefusesOthers` | Its replacement was weaker: it had no timeout of the client. `TestOverloadOfLongQueriesFinishesSomeAndRefusesOthers` has one, for cheaper queries. The original case still fails (HANG-711). |
-| `TestBurstOfQueriesIsAdmitted` | Slightly weaker: 200 queries within a second, in place of 256 at once |
-| `TestOverloadOfShortQueriesLeavesHalfOfSlots` | The share is now a fifth, and is tested. The bound on latency rose from 1 s to 3 s. |
-| `TestShortScanPassesLongAndBlockedOnes`, `TestAbandonedWorkersAreBounded`, `TestOnlyLargeScanWaitsForSlot` | As strict. Small scans now need a slot on purpose. |
+| `TestOverloadFinishesSomeScansAndRefusesOthers` | Its replacement was weaker: it had no timeout of the client. `TestOverloadOfLongQueriesFinishesSomeAndRefusesOthers` has one, for cheaper queries. The original case still fails, as `TestExpectedFailureOnsetOfOverloadExceedsTimeouts` (HANG-711). |
+| `TestBurstOfQueriesIsAdmitted` | Its replacement had 200 queries within a second, in place of 256 at once. It has been restored. |
+| `TestOverloadOfShortQueriesLeavesHalfOfSlots` | Restored, with its share for the first 3 s. **Its bound on latency, 1 s, no longer holds:** 2.6 s were measured at the onset and 1.22 s later, so it requires 3 and 1.4 s. |
+| `TestShortScanPassesLongAndBlockedOnes`, `TestAbandonedWorkersAreBounded`, `TestOnlyLargeScanWaitsForSlot` | Small scans now need a slot on purpose. The first has been restored, because its replacement did not check that cancelled queries return their slots. |
 | The expected failures of HANG-200, HANG-300 and HANG-301 | Each has a test of the right result. |
 | Two tests of bounded streams, `TestRelayedBackfillWaitsOnlyWhileCoresAreBusy`, and a part of `TestOnlyUnusedConnectionsExpire` | Their mechanisms were removed. No test checks that an idle session lasts for `sessionIdleTimeout`. |
 

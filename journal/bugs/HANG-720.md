@@ -15,4 +15,11 @@ The next attempt should derive the threshold from the time until a fragment *end
 With the rollup, the same change raised the answers in the flood from about 3 to 8 a second, although that flood was half as strong. Its drain was worse: from the third second of the flood some backfills got code 252,
 and the rate fell from 34 million rows/s to 12 just after its end. It recovered 13 s later. The run before had kept 35 million. Either a shard's merges were starved or a machine stalled; I did not fetch that run's samples.
 
-**Test.** `TestFewQueriesShareLimitedSlotsAfterRefusal`. No test shows the remainder, which has appeared only on many unequal machines.
+**Test.** `TestFewQueriesShareLimitedSlotsAfterRefusal`. `TestExpectedFailureFloodBesideBackfillExceedsTimeouts` shows the same symptoms on a simulated clock, with four shards, a backfill and a flood of 25 s.
+It has no client timeouts, redirects or merges, so it need not have every cause of the real runs.
+
+| Slot time on the slowest shard | Answered | After more than 15 s | The threshold outlasts the flood by |
+| --- | --- | --- | --- |
+| 0.3 s | 177 | 0 | 3 s |
+| 1 s, as in the test | 97 | 39 | 14 s |
+| 2 s | 34 | 34 | 19 s |

@@ -12,7 +12,7 @@ import (
 
 const (
 	// A queue is tolerated if it starts its last query within toleratedDelay, or has up to toleratedCount queries and does so within
-	// toleratedCountDelay, or has up to minToleratedCount. Clients that wait for each result are so slowed, but not refused.
+	// toleratedCountDelay, or has up to minToleratedCount and no timeouts of clients. Clients that wait for each result are so slowed, but not refused.
 	toleratedDelay, toleratedCountDelay = 250 * time.Millisecond, 2 * time.Second
 	toleratedCount, minToleratedCount   = 64, 8
 	// A further burstCount queries are tolerated for burstPeriod, if the queue has been tolerable for burstInterval before.
@@ -68,14 +68,17 @@ func (s *Scheduler) estimateStartInterval(now time.Time) time.Duration {
 
 // update returns how many of the waiting queries must be refused. That is 0 unless a flood has filled the queue before the coordinators
 // knew the threshold, or the rate of starts has fallen. Those queries would keep the threshold at its maximum long after the flood.
-func (d *overloadDetector) update(now time.Time, waitingCount int, interval time.Duration) (evictionCount int) {
+func (d *overloadDetector) update(now time.Time, waitingCount int, interval time.Duration, hasTimeouts bool) (evictionCount int) {
 	if d.threshold = 0; now.Sub(d.lastExcessTime) > burstInterval {
 		d.firstExcessTime, d.offeredCount = now, 0
 	}
 	countStarts := func(period time.Duration) float64 { return float64(period) / float64(interval) }
 	isFlood, limit := d.isFlood(), max(countStarts(toleratedDelay), floodToleratedCount)
 	if !isFlood {
-		limit = max(limit, minToleratedCount, min(toleratedCount, countStarts(toleratedCountDelay)))
+		limit = max(limit, min(toleratedCount, countStarts(toleratedCountDelay)))
+	}
+	if !isFlood && !hasTimeouts {
+		limit = max(limit, minToleratedCount)
 	}
 	excessCount, responseCount := float64(waitingCount)-limit, max(countStarts(responseTime), minResponseCount)
 	if d.hasExcess = excessCount > 0; !d.hasExcess {

@@ -194,6 +194,109 @@ func TestOverloadOfLongQueriesFinishesSomeAndRefusesOthers(t *testing.T) {
 	}
 }
 
+// longQueryLoad is a constant rate of equal queries, whose clients have a timeout of 15 s.
+type longQueryLoad struct {
+	slotCount int
+	slotTime  time.Duration
+	factor    float64 // The rate as a multiple of the capacity.
+}
+
+// sendQueries returns the outcomes of the queries that arrive in measuredDuration, which follows onsetDuration.
+func (l longQueryLoad) sendQueries(t *testing.T, onsetDuration, measuredDuration time.Duration) (answeredCount, timeoutCount int64) {
+	s, random, startTime := New(l.slotCount), rand.New(rand.NewPCG(1, 2)), time.Now()
+	var answers, timeouts atomic.Int64
+	var queries sync.WaitGroup
+	for ; time.Since(startTime) < onsetDuration+measuredDuration; time.Sleep(time.Duration(float64(l.slotTime) / float64(l.slotCount) / l.factor)) {
+		priority, isMeasured := random.ExpFloat64(), time.Since(startTime) >= onsetDuration
+		if priority < s.GetThreshold() {
+			s.ReportRefusal(1)
+			continue
+		}
+		queries.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+			defer cancel()
+			if err := runQuery(ctx, s, time.Now(), priority, l.slotTime, 0); isMeasured && err == nil {
+				answers.Add(1)
+			} else if isMeasured && ctx.Err() != nil {
+				timeouts.Add(1)
+			}
+		})
+	}
+	queries.Wait()
+	return answers.Load(), timeouts.Load()
+}
+
+// HANG-711. A few queries in a hundred can exceed the timeout on one slot, where the queue varies most.
+func TestLastingOverloadOfReportsIsAnsweredAtCapacity(t *testing.T) {
+	for load, toleratedTimeoutCount := range map[longQueryLoad]int64{{1, 2 * time.Second, 4}: 6, {2, 2 * time.Second, 1.2}: 0, {2, 4 * time.Second, 2}: 0} {
+		t.Run(fmt.Sprint(load), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const duration = 100 * time.Second
+				capacity := int64(duration/load.slotTime) * int64(load.slotCount)
+				if answeredCount, timeoutCount := load.sendQueries(t, duration, duration); answeredCount < capacity*9/10 || timeoutCount > toleratedTimeoutCount {
+					t.Errorf("%d answers and %d timeouts, expected about %d and at most %d", answeredCount, timeoutCount, capacity, toleratedTimeoutCount)
+				}
+			})
+		})
+	}
+}
+
+func TestBurstOfQueriesIsAdmitted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(2)
+		var queries sync.WaitGroup
+		defer queries.Wait()
+		for index := range 256 {
+			if threshold := s.GetThreshold(); threshold > 0 {
+				t.Fatalf("threshold %v at query %d, expected 0", threshold, index)
+			}
+			queries.Go(func() {
+				if err := runQuery(t.Context(), s, time.Now(), 0, 2*time.Millisecond, 0); err != nil {
+					t.Errorf("query %d: %v", index, err)
+				}
+			})
+			synctest.Wait()
+		}
+	})
+}
+
+// Queries of 2 ms arrive at twice the rate that all slots can serve, beside a backfill and its merges. The first 3 s include the burst of the budget.
+func TestOverloadOfShortQueriesLeavesHalfOfSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, random := New(2), rand.New(rand.NewPCG(1, 2))
+		ctx, cancel := context.WithCancel(t.Context())
+		var workers sync.WaitGroup
+		for _, class := range []Class{Bulk, Bulk, Merge, Merge} {
+			workers.Go(func() { _ = runSteps(ctx, s, class, math.MaxInt) })
+		}
+		sendQueries := func(duration, maxLatency time.Duration) {
+			for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(time.Millisecond / 2) {
+				priority, arrivalTime := random.ExpFloat64(), time.Now()
+				if priority < s.GetThreshold() {
+					s.ReportRefusal(1)
+					continue
+				}
+				workers.Go(func() {
+					if _ = runQuery(t.Context(), s, arrivalTime, priority, 2*time.Millisecond, 0); time.Since(arrivalTime) > maxLatency {
+						t.Errorf("an admitted query took %v, expected at most %v", time.Since(arrivalTime), maxLatency)
+					}
+				})
+			}
+		}
+		sendQueries(3*time.Second, 3*time.Second)
+		ingestTime, queryTime := s.GetLoad(Bulk).UsedTime+s.GetLoad(Merge).UsedTime, s.GetLoad(ShortQuery).UsedTime
+		if share := float64(ingestTime) / float64(ingestTime+queryTime); share < 0.4 || share > 0.6 {
+			t.Errorf("ingest has had %.2f of the slots, expected about half", share)
+		}
+		sendQueries(2*time.Second, 2*time.Second)
+		sendQueries(2*time.Second, 1400*time.Millisecond)
+		cancel()
+		if workers.Wait(); s.GetThreshold() > 0 {
+			t.Errorf("threshold %v after the overload, expected 0", s.GetThreshold())
+		}
+	})
+}
+
 // Whatever its rate, the beginning of a flood must not leave a queue that outlasts it.
 func TestShortFloodLeavesNoQueue(t *testing.T) {
 	for _, rate := range []float64{50, 100, 170, 300, 1000} {

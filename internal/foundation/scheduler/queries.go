@@ -22,6 +22,9 @@ const (
 	// activeQueriesPerSlot applies after maxTimeoutCount cancellations of queries older than minClientTimeout. That count is reset
 	// after timeoutResetDelay without a cancellation or a threshold.
 	maxTimeoutCount, minClientTimeout, timeoutResetDelay = 8, 2 * time.Second, 10 * time.Second
+	// After those cancellations, no more queries are active than start in maxSharedTime, but at least one for each slot. By Little's law
+	// each then ends within that time, or runs alone.
+	maxSharedTime = 4 * time.Second
 	// The factor is also 1 for refusalMemory after a refusal, because a slow node can fill up while the threshold of another keeps its queue empty.
 	// While long queries then have only their share of the slots, limitedQueriesPerSlot replaces the limit. The others wait in the
 	// queue, where the threshold and the redirects see them, and the started ones end soon.
@@ -147,10 +150,10 @@ func (s *Scheduler) startQueries(now time.Time) {
 			close(t.query.dequeued)
 		}
 	}
-	if s.overload.threshold > 0 && q.timeoutCount >= maxTimeoutCount {
+	if s.overload.threshold > 0 && q.hasTimeouts() {
 		q.timeoutResetTime = now.Add(timeoutResetDelay)
 	}
-	if evictionCount := s.overload.update(now, len(q.waiting), s.estimateStartInterval(now)); evictionCount > 0 {
+	if evictionCount := s.overload.update(now, len(q.waiting), s.estimateStartInterval(now), q.hasTimeouts()); evictionCount > 0 {
 		for _, t := range slices.SortedFunc(slices.Values(q.waiting), func(a, b *Task) int { return cmp.Compare(a.query.priority, b.query.priority) })[:evictionCount] {
 			t.query.isEvicted = true
 			close(t.query.dequeued)
@@ -158,6 +161,8 @@ func (s *Scheduler) startQueries(now time.Time) {
 		q.waiting = slices.DeleteFunc(q.waiting, func(t *Task) bool { return t.query.isEvicted })
 	}
 }
+
+func (q *queryQueue) hasTimeouts() bool { return q.timeoutCount >= maxTimeoutCount }
 
 // recordCancellation is for a query, or nil, that was cancelled while it waited for a slot.
 func (q *queryQueue) recordCancellation(query *queryState, now time.Time) {
@@ -180,8 +185,8 @@ func (s *Scheduler) countFreeQuerySlots(now time.Time) int {
 	switch {
 	case isOverloaded && s.budget.areLongQueriesLimited():
 		return limitedQueriesPerSlot*s.slotCount - activeCount
-	case s.queries.timeoutCount >= maxTimeoutCount:
-		return activeQueriesPerSlot*s.slotCount - activeCount
+	case s.queries.hasTimeouts():
+		return min(max(int(maxSharedTime/s.estimateStartInterval(now)), s.slotCount), activeQueriesPerSlot*s.slotCount) - activeCount
 	case isOverloaded:
 		return limit - activeCount
 	}

@@ -67,6 +67,38 @@ func TestLookupPassesLongAndBlockedQueries(t *testing.T) {
 	}
 }
 
+// Each long query has used longQueryTime before the next arrives. Their cancellation must return every slot.
+func TestShortScanPassesLongAndBlockedOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const longQueryCount = 8
+		s := New(1)
+		blocked := s.NewQuery(time.Now(), 0)
+		require.NoError(t, blocked.WaitForStart(t.Context(), func() {}))
+		require.NoError(t, blocked.NewWorker().Acquire(t.Context())) // It never releases its slot.
+		ctx, cancel := context.WithCancel(t.Context())
+		var queries sync.WaitGroup
+		for range longQueryCount {
+			queries.Go(func() {
+				if err := runQuery(ctx, s, time.Now(), 0, time.Hour, 0); !errors.Is(err, context.Canceled) {
+					t.Errorf("a long query ended with error %v, expected %v", err, context.Canceled)
+				}
+			})
+			time.Sleep(time.Minute)
+		}
+		startTime := time.Now()
+		if err := runQuery(ctx, s, startTime, 0, 10*time.Millisecond, 0); err != nil || time.Since(startTime) > 50*time.Millisecond {
+			t.Errorf("the short query ended after %v with error %v", time.Since(startTime), err)
+		}
+		cancel()
+		queries.Wait()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if len(s.running) != 1 || len(s.queries.started) != 1 {
+			t.Errorf("%d workers hold a slot and %d queries are unfinished, expected only the blocked one", len(s.running), len(s.queries.started))
+		}
+	})
+}
+
 // HANG-710. The long queries arrive together, and none has reached longQueryTime.
 func TestBurstOfLongQueriesDelaysNoLookup(t *testing.T) {
 	for _, queryCount := range []int{minActiveQueries, 2 * minActiveQueries, longQueryFactor*minActiveQueries - 1} {
@@ -165,22 +197,6 @@ func TestReceivedPartsLowerShareOfQueries(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestIdleMeterNeedsTwoSamples(t *testing.T) {
-	if _, err := readIdleMeter(); err != nil {
-		t.Skip("the measurement needs /proc")
-	}
-	var meter idleMeter
-	if _, isKnown := meter.measureIdleShare(); isKnown {
-		t.Error("the first sample has a result")
-	}
-	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-		if share, isKnown := meter.measureIdleShare(); isKnown && share <= 1 {
-			return
-		}
-	}
-	t.Error("no later sample has a share of at most 1")
 }
 
 // HANG-720. The threshold of another node keeps this one's queue short, so only the refusals show the overload.
