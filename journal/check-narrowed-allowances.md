@@ -1,7 +1,7 @@
 # Faults planted beside the narrowed allowances
 
 A reader who wrote none of [TEST-202](bugs/TEST-202.md), [TEST-203](bugs/TEST-203.md), [TEST-204](bugs/TEST-204.md) and [TEST-208](bugs/TEST-208.md) planted a fault just outside each remaining allowance.
-The simulator's oracle rejected all. The history check accepted four of 34, which stay open. [TEST-207](bugs/TEST-207.md#review) has the catalog's simulator.
+The simulator's oracle rejected all. The history check accepted four of 34, and has been tightened since. [TEST-207](bugs/TEST-207.md#review) has the catalog's simulator.
 
 ## The simulator's oracle
 
@@ -41,11 +41,16 @@ These faults are recorded histories, not changes of the product. Most have a twi
 | `clearSalvageMarks` | A sequential read. A read before the command. A disaster without a flag. | |
 | `canLackQueueReport` | No fault. A fault of a peer in the same shard. 10 s after the fault. | A fault of only one node of the other shard |
 
-**The four that were accepted.**
+**The four that were accepted** are now rejected.
 
-- `areVoided` compares the counts for each set of disasters that one loss has, and for all disasters, but not for their other unions. An exact test needs a maximum flow. This needs four voids in one table.
-- Each read of a stream or of Kafka is judged alone. The final reads still bound what is lost for good, so only rows that vanish and return escape.
-- `canLackQueueReport` does not ask whether the other shard has lost its quorum or its leader. The history does not record leaders.
+| Cause | Change | Test |
+| --- | --- | --- |
+| `areVoided` compared the counts for each set of disasters that one loss has, and for all disasters, but not for their other unions. | It finds a bipartite matching of rows and voids. | `TestVoidsExplainEachUnionOfLosses` |
+| Each read of a stream was judged alone. | The voids must explain all records that any read lacks. | `TestVoidBoundsRecordsOfAllReads` |
+| Any number of Kafka messages could vanish during a void, if they returned before the final read. | The same for all messages that have vanished or are missing at the end | `TestVoidBoundsVanishedMessagesOfAllReads` |
+| `canLackQueueReport` did not ask whether the other shard had lost its quorum or its leader. | The allowance is removed. | |
+
+The three tests fail with the earlier check. Two real histories of 100 s with voids, seeds 99001 and 99002, pass the stricter one.
 
 ## The other checks of TEST-208
 
