@@ -46,7 +46,7 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [WRONG-81](bugs/WRONG-81.md), [WRONG-98](bugs/WRONG-98.md) | The retry of an insert that v0.3 has saved under a fallback token can be doubled. So can an asynchronous one across mixed builds. | **[Fixed](fallback-token-origin.md#attempts-that-76083bc-has-saved)** by a held insert for the salvage, unless a default that derives from `now()` has changed. **Not yet attempted** after the window, and for the asynchronous insert: [a check](unfixable-cases.md#inserts-upgrades-and-clones) has rejected both arguments. | `TestSalvageHoldsFallbackInsertThatPreviousReleaseCanHaveSavedAgain`, `TestFallbackTokenOfPreviousReleaseMatchesOnlyItsBytesAfterWindow` |
 | [WRONG-20](bugs/WRONG-20.md), WRONG-214 | `--from-parts` returns rows that expired under v0.1. Before finalization, a leader of v0.3 keeps unproven rows without asking. | **[An attempt failed](bugs/WRONG-20.md#changes-of-the-ttl-under-v01)** for v0.1: it held saved rows that had not expired. **Fixed** for v0.3, beside which an upgraded node [refuses the flags](bugs/WRONG-214.md). `lodestone restore` skips a node of v0.3, which still accepts them. | `TestExpectedFailureRowsThatExpiredUnderFormat1AreNotDoubted`, `TestForcedRestoreIsRefusedBesideVersion3` |
 | [WRONG-105](bugs/WRONG-105.md) | An omitted `Date32` is 1970-01-01, where ClickHouse often has 1900-01-01. | **Fixed** for columns from cluster format version 5. Older ones keep their values. | `TestAbsentDate32IsMinimumDate` |
-| [WRONG-215](bugs/WRONG-215.md) | A `SummingMergeTree` shows a key with zero sums depending on the plan. `ReplacingMergeTree` breaks ties by value. Date functions wrap out of range. | **Fixed** for the zero sums. The ties stay, because inserts into different shards have no order. Dates wrap in ClickHouse too, and 3 of 112 such calls differ. | `TestZeroSumsDoNotDependOnPlan` |
+| [WRONG-215](bugs/WRONG-215.md) | A `SummingMergeTree` shows a key with zero sums depending on the plan. `ReplacingMergeTree` breaks ties by value. Date functions wrap out of range. | **Fixed** for the zero sums. The ties stay, because inserts into different shards have no order. Dates wrap in ClickHouse too, and 3 of 112 such calls differ. | `TestZeroSumsDoNotDependOnPlan`, `TestOmittedKeyFailsNoExpression` |
 | [WRONG-216](bugs/WRONG-216.md) | `SELECT *` on a node that was briefly unreachable lacks a column that was just added. | **Fixed**. | `TestAsteriskOnLaggingNodeHasAddedColumn`, `TestLaggingNodePlansWithCurrentColumns` |
 | CRASH-200 | A clone with the original's host names, or of a directory of v0.3, ends the original's nodes on the same etcd. | **Not yet attempted.** It equals the replacement of a site, but [a check](unfixable-cases.md#inserts-upgrades-and-clones) has found a narrow refusal. [The limit](copies.md) | `TestExpectedFailureUndeclaredCloneEndsNodesOfOriginal` |
 | [CRASH-14](bugs/CRASH-14.md) | A frozen, replaced process resumes after a wipe and restarts, and its replacement exits. | **Fixed** with [LOSS-202](bugs/LOSS-202.md), apart from what remains of that | `TestFrozenProcessExitsAfterRestartOfPeers` |

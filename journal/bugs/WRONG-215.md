@@ -38,6 +38,15 @@ A later branch of a streamed `UNION ALL` cannot start again, so it combines if t
 - Of 112 calls of 14 date functions at and beyond the ends of four types, 109 equal those of ClickHouse, which wraps too. In the other three the type cannot hold the result, and one system clamps where the other wraps:
   `toLastDayOfMonth` of 2149-06-06, and `toStartOfDay` of a `Date32` in 2250 and of a `DateTime64` in 1950. Stored keys depend on these functions, so a change would need a function version.
 
-**Left,** found by a tester: the filter follows the computed keys, so `intDiv(100, c)` fails for an omitted key. An earlier filter would also judge the rows that `WHERE` removes. `TestExpectedFailureOmittedKeyFailsExpression` shows it.
+**Expressions that fail.** A tester found that `intDiv(100, c)` failed for an omitted key, because the first two methods omit it after the computed keys and the conditions.
+The planner now reports whether one of those can fail. If such a statement ends with an error that is not retryable, it starts again with the third method, whose result or error is final.
+A query that succeeds costs one more compilation of those expressions. One that really fails runs twice, and a later branch of a streamed union with such an expression always combines.
 
-**Test.** `TestZeroSumsDoNotDependOnPlan` compares six combinations of types, stored and as views, with the combined rows. It fails without the fix.
+| Other option | Why not |
+| --- | --- |
+| Filter before the expressions | It would also judge the rows that `WHERE` removes, and does nothing for the second method. |
+| Always combine beside an expression that can fail | Such queries would pay the 700 ms above, although nearly none fails. |
+
+The first version ignored `HAVING`, which is moved before the aggregation if it reads only keys. The test caught that.
+
+**Tests.** `TestZeroSumsDoNotDependOnPlan` compares six combinations of types, stored and as views, with the combined rows. `TestOmittedKeyFailsNoExpression` has 12 forms of a query. Each fails without its fix.

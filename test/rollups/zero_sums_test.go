@@ -56,10 +56,38 @@ func TestZeroSumsDoNotDependOnPlan(t *testing.T) {
 	}
 }
 
-// WRONG-215. It is correct that both queries return "50 7".
-func TestExpectedFailureOmittedKeyFailsExpression(t *testing.T) {
-	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
-	runAll(t, node, "CREATE TABLE s (c UInt64, x Int64) ENGINE = SummingMergeTree ORDER BY c", "SYSTEM STOP MERGES s", "INSERT INTO s VALUES (0, 5), (2, 7)", "INSERT INTO s VALUES (0, -5)")
-	expectResult(t, node, "SELECT intDiv(100, c) AS q, sum(x) FROM s FINAL GROUP BY q", "50 7")
-	expectErrors(t, node, map[string]string{"SELECT intDiv(100, c) AS q, sum(x) FROM s GROUP BY q": "ivision by zero"})
+// WRONG-215. The sums of key 0 are 0, so no expression may fail for it.
+func TestOmittedKeyFailsNoExpression(t *testing.T) {
+	node := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes[0]
+	for index, example := range []struct{ amountType, first, second string }{{"Int64", "5", "-5"}, {"Int64", "0", "0"}, {"UInt64", "0", "0"}} {
+		table, view := fmt.Sprint("balances", index), fmt.Sprint("view", index)
+		definition := fmt.Sprintf(" (c UInt64, x %s) ENGINE = SummingMergeTree ORDER BY c", example.amountType)
+		runAll(t, node, "CREATE TABLE "+table+definition, "CREATE TABLE source_"+view+" (c UInt64, x "+example.amountType+") ORDER BY c",
+			"CREATE MATERIALIZED VIEW "+view+definition+" AS SELECT c, sum(x) AS x FROM source_"+view+" GROUP BY c")
+		for _, target := range []string{table, "source_" + view} {
+			runAll(t, node, "INSERT INTO "+target+" SETTINGS insert_shard_id = 1 VALUES (0, "+example.first+"), (2, 7)",
+				"INSERT INTO "+target+" SETTINGS insert_shard_id = 2 VALUES (0, "+example.second+")")
+		}
+		for _, name := range []string{table, view} {
+			for query, expected := range map[string]string{
+				"SELECT intDiv(100, c) AS q, sum(x) FROM @ GROUP BY q":                             "50 7",
+				"SELECT intDiv(100, c) AS q, sum(x) FROM @ FINAL GROUP BY q":                       "50 7",
+				"SELECT intDiv(100, c) AS q, sum(x) FROM @ GROUP BY ROLLUP(q) ORDER BY q":          "0 7, 50 7",
+				"SELECT intDiv(100, c), sum(x) FROM @ GROUP BY c":                                  "50 7",
+				"SELECT c, sum(x) FROM @ GROUP BY c HAVING intDiv(100, c) > 1":                     "2 7",
+				"SELECT sum(x) FROM @ WHERE intDiv(100, c) > 1":                                    "7",
+				"SELECT sumIf(x, intDiv(100, c) > 1) FROM @":                                       "7",
+				"SELECT max(intDiv(100, c)) FROM @":                                                "50",
+				"SELECT (SELECT max(intDiv(100, c)) FROM @)":                                       "50",
+				"SELECT count() FROM numbers(99) WHERE number IN (SELECT max(100 % c) FROM @)":     "1",
+				"SELECT 50 AS q UNION ALL SELECT intDiv(100, c) AS q FROM @ GROUP BY q":            "50, 50",
+				"SELECT sum(x) FROM (SELECT intDiv(100, c) AS q, x FROM @) WHERE q > 1 GROUP BY q": "7",
+			} {
+				expectResult(t, node, strings.ReplaceAll(query, "@", name), expected)
+			}
+			expectErrors(t, node, map[string]string{"SELECT intDiv(100, c - 2) AS q, sum(x) FROM " + name + " GROUP BY q": "ivision by zero"})
+		}
+		runAll(t, node, "CREATE TABLE copy_"+table+" (q UInt8, x Int64) ORDER BY q", "INSERT INTO copy_"+table+" SELECT intDiv(100, c) AS q, sum(x) FROM "+table+" GROUP BY q")
+		expectResult(t, node, "SELECT * FROM copy_"+table, "50 7")
+	}
 }

@@ -52,6 +52,8 @@ type execution struct {
 	environment *operator.Environment
 	counters    *scan.Counters
 	resultRows  atomic.Uint64
+	// hasFallibleKeys is set by plan.Options.ReportFallibleKeys.
+	hasFallibleKeys atomic.Bool
 	// admission outlasts a restart. planner belongs to the goroutine that plans, and is nil before the first stored table.
 	admission *Admission
 	task      *scheduler.Task

@@ -236,6 +236,7 @@ func (e *Executor) executeWithAnalysis(ctx context.Context, request Request, ana
 	x, err := e.runWithRestarts(ctx, request, func(ctx context.Context, x *execution) error {
 		options := plan.Options{ClusterName: e.config.Topology.ClusterName, Settings: request.Settings, Parameters: request.Parameters, Dictionaries: x, ZeroSumMethod: x.session.zeroSumMethod}
 		options.CheckUnscopedRead, options.Archive, options.NeedsOnlyTypes = request.CheckUnscopedRead, request.Archive, request.needsOnlyTypes
+		options.ReportFallibleKeys = func() { x.hasFallibleKeys.Store(true) }
 		statement, err := analyze(ctx, x, options)
 		if err == nil {
 			err = x.checkNamedQueries(ctx)

@@ -45,6 +45,8 @@ func (e *Executor) runWithRestarts(ctx context.Context, request Request, run fun
 			}
 		case plan.NeedsNextZeroSumMethod(err) && s.zeroSumMethod < plan.CombineRows && x.canRestart():
 			s.zeroSumMethod++
+		case err != nil && ctx.Err() == nil && !errcode.Get(err).IsRetryable() && x.hasFallibleKeys.Load() && s.zeroSumMethod < plan.CombineRows && x.canRestart():
+			s.zeroSumMethod = plan.CombineRows
 		case err == nil || ctx.Err() != nil || errcode.IsPermanent(err) || !x.canRestart():
 			return x, err
 		case s.MemoryRestartCount > 0 && time.Since(startTime) >= e.timing.admissionTimeout:

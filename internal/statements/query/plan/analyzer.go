@@ -51,6 +51,8 @@ type Options struct {
 	// NeedsOnlyTypes takes each dictionary and each subquery of IN as empty, so the plan must not run.
 	NeedsOnlyTypes bool
 	ZeroSumMethod  ZeroSumMethod
+	// ReportFallibleKeys is nil for a stored query. It is called if an expression can fail for a key that CombineRows would omit before it.
+	ReportFallibleKeys func()
 
 	isProjection bool
 	isStored     bool // The keys and calls of an aggregation are those of stored states, so they stay as written.

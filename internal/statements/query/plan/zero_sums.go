@@ -10,6 +10,7 @@ import (
 
 // ZeroSumMethod is how an aggregation of a SummingMergeTree omits the keys whose sums are all 0. Each costs more than the one before.
 // If one cannot decide, the statement fails before its first output, and starts again with the next.
+// Only CombineRows omits a key before the expressions of the query see it, so a statement in which those fail starts again with that.
 type ZeroSumMethod uint8
 
 // The methods.
@@ -52,7 +53,16 @@ func (a *analyzer) omitZeroSums(pipeline *Pipeline, c *collapse) []Step {
 	hasOnlySums := steps[index].Aggregate != nil && !slices.ContainsFunc(steps[index].Aggregate.Calls, func(call AggregateCall) bool {
 		return !slices.Contains([]string{"sum", "sumif"}, strings.ToLower(call.Function))
 	})
-	if c.sumNames == nil || hasOnlySums && len(steps[index].Aggregate.Keys) == 0 {
+	if c.sumNames == nil {
+		return steps
+	}
+	if a.options.ReportFallibleKeys != nil && a.canFailBeforeStep(steps, index) {
+		if pipeline.followsOutput || a.options.ZeroSumMethod == CombineRows {
+			return nil
+		}
+		a.options.ReportFallibleKeys()
+	}
+	if hasOnlySums && len(steps[index].Aggregate.Keys) == 0 {
 		return steps
 	}
 	var keepsKey, isNonzero, isNegative []sql.Expression
@@ -78,6 +88,22 @@ func (a *analyzer) omitZeroSums(pipeline *Pipeline, c *collapse) []Step {
 		keepsKey = append(keepsKey, sql.NewCall("and", joinDisjunction(isNonzero).Expression, newDecisionCheck(canCancel)))
 	}
 	return slices.Insert(steps, index, Step{Filter: new(joinDisjunction(keepsKey))})
+}
+
+// canFailBeforeStep reports whether an expression before steps[endIndex] can fail. Later filters count, because pushFilters can move them there.
+func (a *analyzer) canFailBeforeStep(steps []Step, endIndex int) bool {
+	var expressions []sql.Expression
+	for index, step := range steps {
+		if step.Filter != nil {
+			expressions = append(expressions, step.Filter.Expression)
+		}
+		for _, computed := range step.Compute {
+			if index < endIndex {
+				expressions = append(expressions, computed.Expression.Expression)
+			}
+		}
+	}
+	return expressions != nil && a.canFail(expressions...)
 }
 
 // addTotalsCheck applies CheckTotals to the aggregation at steps[index]. It returns nil if only floats are summed, whose total
