@@ -63,13 +63,3 @@ func TestRestartedPeerDoesNotCountFrozenProcess(t *testing.T) {
 	requireCountedProcess(t, 0, peer)
 	requireOnlyOlderExits(t, frozen, replacement)
 }
-
-// The replacement ran on a copy of the disk, and only a peer that is now down has counted it. It is correct that the
-// frozen process does not count, but to the other peer this equals a pause of that process.
-func TestExpectedFailurePeerThatMissedReplacementCountsFrozenProcess(t *testing.T) {
-	witness, isolated, frozen, replacement := createProcessTables()
-	exchangeHeartbeats(witness, frozen, isolated)
-	exchangeHeartbeats(witness, replacement)
-	exchangeHeartbeats(isolated, frozen)
-	requireCountedProcess(t, frozen.own.Process, isolated)
-}

@@ -154,7 +154,7 @@ func (h *Host) readClock() replication.Clock {
 	now := time.Now()
 	return replication.Clock{
 		Elapsed: now.Sub(h.startedAt), Wall: now, SchedulingDelay: time.Duration(h.schedulingDelay.Load()),
-		RegistryLatency: time.Duration(h.registryLatency.Load()),
+		RegistryLatency: time.Duration(h.registryLatency.Load()), IsRegistryMonitored: h.links.isRegistryMonitored(now),
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -53,7 +54,7 @@ type linkFrame struct {
 	Load      load            `cbor:"3,keyasint"`
 }
 
-// links is the node's contact with the other replicas of its shard.
+// links is the node's contact with the other replicas of its shard, directly and through their registrations.
 type links struct {
 	mutex     sync.Mutex
 	peers     [topology.ReplicaCount]link
@@ -62,6 +63,8 @@ type links struct {
 	startedAt time.Time
 	// historyWakeup signals each change of processes to runHistoryWrites.
 	historyWakeup chan struct{}
+	// The periodic reads of etcd are overdue at these times since startedAt. They need no mutex.
+	lineageDeadline, registrationDeadline atomic.Int64
 }
 
 type link struct {

@@ -40,6 +40,8 @@ func (h *Host) StartRegistration(hasConfirmedMembers func() bool) {
 		for ; ctx.Err() == nil; wait.Sleep(ctx, interval/2+rand.N(interval)) {
 			if _, err := h.registry.ReadLineage(ctx); err != nil {
 				h.config.Logger.Debug("cannot check the lineage of etcd", "error", err)
+			} else {
+				h.links.lineageDeadline.Store(int64(time.Since(h.links.startedAt) + 2*interval))
 			}
 		}
 	})
@@ -60,9 +62,15 @@ func (h *Host) StartRegistration(hasConfirmedMembers func() bool) {
 				failureCount++
 			} else {
 				failureCount = 0
+				h.links.registrationDeadline.Store(int64(time.Since(h.links.startedAt) + 2*interval))
 			}
 		}
 	})
+}
+
+// isRegistryMonitored returns the value of that field of replication.Clock.
+func (l *links) isRegistryMonitored(now time.Time) bool {
+	return int64(now.Sub(l.startedAt)) < min(l.lineageDeadline.Load(), l.registrationDeadline.Load())
 }
 
 func (h *Host) checkRegistration(ctx context.Context, keys etcdstore.IncarnationKeys, attempt int) error {

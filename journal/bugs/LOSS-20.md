@@ -42,10 +42,10 @@ A failed proof counts for the rest of the term, because a clock that is slewed c
 **Cost.** A coordinator reads its clock twice a second. With one replica down or empty, a restart of both others waits for it, or for `--assume-lost`, if a coordinator has been paused for 5 s in the present term,
 is 5 s apart from the node, or is of v0.4. Wipes, rollbacks and the restart of one replica behave as before (scenario `restart-after-pause-of-etcd`).
 
-**What remains.**
+**A replica that was cut off.** A lagging replica that had kept running vouched for the registry, since it would have seen the revision fall. It has not if it was cut off from etcd since the image.
+The first argument was that a wait would let one wrong clock stop a shard at any restart with a replica down. That was wrong: the replica knows that it was cut off, and [now reports it](../isolated-replicas.md).
+The scenarios `isolated-replica-and-memory-image` and `link-to-follower-and-memory-image` show the wait. No real process was tested for this case.
 
-- A lagging replica that has kept running vouches for the registry, since it would have seen the revision fall. It has not if it was cut off from etcd since the image.
-  `TestExpectedFailureIsolatedReplicaAcceptsRevertOfEtcdMemory` shows that. To wait there too would let one wrong clock stop a shard at any restart with a replica down.
-- An image that is younger than the two tolerances together, 10 s; nodes whose clocks are as old as the image; a node that starts after the coordinator's clock has been slewed all the way.
+**What remains.** An image that is younger than the two tolerances together, 10 s; nodes whose clocks are as old as the image; a node that starts after the coordinator's clock has been slewed all the way.
 
 **Further tests.** `TestRestartedReplicasWaitAfterJumpOfCoordinatorClock` on real processes, `TestWitnessThatMayBeRevertedNeedsVerifiedNode`, and the mutations `restarted-voters-need-clock-proof` and `verified-voter-needs-no-clock-proof`.

@@ -13,8 +13,16 @@ A key in the journal would be lost with a corrupt journal, and would put the wri
 
 **Cost.** One small synced file for each change of a shard's processes, in the background. A crash can lose the last change; a running replacement then reports it again.
 
-**Tests.** `TestFrozenProcessExitsAfterWipeAndRestartOfShard` on real processes, `TestFrozenProcessExitsAfterRestartOfPeers` and `TestRestartedPeerDoesNotCountFrozenProcess`. The simulator has one process for each node, so it has no scenario.
+**Tests.** `TestFrozenProcessExitsAfterWipeAndRestartOfShard` on real processes, `TestFrozenProcessExitsAfterRestartOfPeers` and `TestRestartedPeerDoesNotCountFrozenProcess`.
 
-**What remains.** A replacement on a *copy* of the disk needs only one peer. Let the other be cut off throughout, stop the replacement and the first peer, and wipe the registry.
-The frozen process and the isolated peer then have the state that they would have after a pause, and a wipe with one replica down, which must resume.
-`TestExpectedFailurePeerThatMissedReplacementCountsFrozenProcess` shows it. A replacement on an empty disk is admitted only by all three replicas, so both peers know it.
+## A peer that missed the replacement
+
+A replacement on a *copy* of the disk needs only one peer. Let the other be cut off throughout, stop the replacement and the first peer, and wipe the registry.
+The frozen process and the isolated peer then forked the shard. A replacement on an empty disk is admitted only by all three replicas, so both peers know it.
+
+**Fix.** Both know that they have heard nobody, and [two isolated replicas no longer suffice](../isolated-replicas.md) beside a damaged registry.
+
+**Tests.** `TestPeerThatMissedReplacementWaitsAfterWipe` on real processes, and `isolationScenarios` of the simulator, with a mutation for each rule.
+
+**What remains.** The old process is not frozen, and hears that peer throughout. Or etcd returns on old data directories. [Each equals an ordinary fault](../isolated-replicas.md#what-remains) after which the shard must resume.
+`TestExpectedFailureConnectedPairMissesReplacement` and `TestExpectedFailureIsolatedPairAcceptsOldEtcdDirectories` show them.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -20,6 +21,7 @@ import (
 	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/foundation/diraddress"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/etcdstore"
 )
 
@@ -223,4 +225,38 @@ func TestStatusNamesNodeWithTwoProcesses(t *testing.T) {
 	clustertest.WaitUntil(t, "status names the node", func() error {
 		return findText(clustertest.RunCommand(t, "status", "--config", f.ConfigPath).Stdout, "s1r3: runs as two processes")
 	})
+}
+
+// The replacement and the only peer that has counted it are down, and the wipe has erased its registration.
+func TestPeerThatMissedReplacementWaitsAfterWipe(t *testing.T) {
+	t.Parallel()
+	f, waitForExit := startWithExits(t)
+	f.insertBatches(f.Nodes[0], 1)
+	f.verifyReplicas()
+	holder, isolated, frozen := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	require.NoError(t, errors.Join(isolated.Pause(), frozen.Pause()))
+	isolationTimer := time.After(replication.IsolationTimeout + time.Second)
+	configPath, directory := f.writeMovedConfig(frozen), copyDirectory(t, frozen.DataDirectory)
+	requireCommand(t, 0, "now belongs", formatProcessCommand(configPath, frozen.Name, directory, "relocate", "--move")...)
+	replacement, stopReplacement := f.startServer(frozen, configPath, directory)
+	holder.Kill()
+	originalCommand := holder.Command
+	holder.Command = append(slices.Clone(originalCommand), "--config", configPath)
+	f.startNodes(holder)
+	f.insertBatches(replacement, 1)
+	<-isolationTimer
+
+	holder.Kill()
+	stopReplacement()
+	_, err := f.WipeRegistry(t.Context(), "")
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(isolated.Resume(), frozen.Resume()))
+	f.waitForStatusText("paused or isolated since the last leader: s1r2, s1r3")
+	f.requireRefusal(isolated, "")
+	holder.Command = originalCommand
+	f.startNodes(holder)
+	waitForExit(frozen)
+	f.startNodes(frozen)
+	f.insertBatches(isolated, 1)
+	f.verifyReplicas()
 }

@@ -35,22 +35,49 @@ func TestExpectedFailureManifestKeepsEveryEpoch(t *testing.T) {
 	})
 }
 
-// r3 keeps running, but reaches neither its peers nor etcd from before the image until after the revert. It is correct that
-// the group waits for r1, which alone has the insert.
-func TestExpectedFailureIsolatedReplicaAcceptsRevertOfEtcdMemory(t *testing.T) {
-	current := scenario{run: func(s *script, r1, r2, r3 *node) {
-		diskBackup, etcdBackup := r2.disk.copyAsOld(), s.backUpEtcd()
-		s.isolate(r3)
-		s.saveNew("3")
-		r1.crash()
-		s.restartWithDisk(r2, diskBackup)
-		s.revertEtcdMemory(etcdBackup)
-		s.connectAll()
-		s.checkNoLeader()
-	}}
+// requireFork fails unless run, which is outside the fault model, makes the group adopt a history that lacks a committed entry.
+func requireFork(t *testing.T, run func(s *script, r1, r2, r3 *node)) {
+	t.Helper()
+	current := scenario{run: run}
 	if failure := catchViolation(func() { current.runIn(newWorld(1, current.getProfile())) }); !strings.Contains(string(failure), "is final") {
 		t.Errorf("violation %q, expected the fork of the known issue", failure)
 	}
+}
+
+// The old process of r2 keeps running, and it and r3 hear each other. It is correct that the group waits for r1.
+func TestExpectedFailureConnectedPairMissesReplacement(t *testing.T) {
+	requireFork(t, func(s *script, r1, r2, r3 *node) {
+		s.saveNew("3")
+		s.waitForSync(r1, r2, r3)
+		// The simulator runs one process of a node at a time, so the script gives the old ones their ticks.
+		s.holdSteps(tickStep, r3)
+		for _, n := range []*node{r2, r3} {
+			peers, machine := n.peers, n.machine
+			peers[r1.replica] = 0
+			for delay := time.Duration(0); delay < scriptTimeout; delay += time.Second {
+				s.schedule(delay, func() { machine.SetClock(n.readClock()); machine.Tick(peers) })
+			}
+		}
+		resume := runReplacement(s, r2, r1, r3)
+		s.wipeEtcd()
+		resume()
+		r2.scheduleTick(r2.process)
+		s.checkNoLeader()
+	})
+}
+
+// The registry and both journals end at the same entry. It is correct that the group waits for r1.
+func TestExpectedFailureIsolatedPairAcceptsOldEtcdDirectories(t *testing.T) {
+	requireFork(t, func(s *script, r1, r2, r3 *node) {
+		s.saveNew("3")
+		s.waitForSync(r1, r2, r3)
+		backup := s.backUpEtcd()
+		resume := runReplacement(s, r2, r1, r3)
+		s.restoreEtcd(backup, true)
+		resume()
+		r2.scheduleTick(r2.process)
+		s.checkNoLeader()
+	})
 }
 
 // No client has seen the insert succeed, so it is correct that it stays absent. Its file equals that of a saved one that the fork has lost.

@@ -41,6 +41,8 @@ type node struct {
 	messageDelay    time.Duration
 	failsSnapshots  bool
 	failsIndexReads bool
+	// stoppedClockDuration is how long the monotonic clock has not advanced, as in a paused virtual machine.
+	stoppedClockDuration time.Duration
 
 	*process // Nil while the node is down.
 }
@@ -67,7 +69,8 @@ type process struct {
 }
 
 func (n *node) readClock() replication.Clock {
-	clock := replication.Clock{Elapsed: n.now, Wall: startTime.Add(n.now + n.clockOffset), SchedulingDelay: n.reportedDelay}
+	clock := replication.Clock{Elapsed: n.now - n.stoppedClockDuration, Wall: startTime.Add(n.now + n.clockOffset), SchedulingDelay: n.reportedDelay}
+	clock.IsRegistryMonitored = n.now >= n.registry.downUntil[n.replica]
 	if n.now < n.starvedUntil {
 		clock.SchedulingDelay = starvedPeriod - tickInterval/2
 	}

@@ -248,10 +248,35 @@ var mutations = []mutation{
 		"protocol/replication/decide.go", "case e.Image.MayBeRolledBack:", "case false:",
 	}}},
 	{"restarted-voters-need-clock-proof", "old-disk-and-memory-image", adoptsLess, []edit{{
-		"protocol/replication/decide.go", "case e.Image.MayBeReverted && replicas.verified == 0:", "case false:",
+		"protocol/replication/decide.go", "case e.Image.MayBeReverted && !hasObserver:", "case false:",
 	}}},
 	{"verified-voter-needs-no-clock-proof", "restart-after-pause-of-etcd", noLeader, []edit{{
-		"protocol/replication/decide.go", "case e.Image.MayBeReverted && replicas.verified == 0:", "case e.Image.MayBeReverted:",
+		"protocol/replication/decide.go", "case e.Image.MayBeReverted && !hasObserver:", "case e.Image.MayBeReverted:",
+	}}},
+	{"isolated-voter-needs-clock-proof", "isolated-replica-and-memory-image", adoptsLess + "|" + appliesOther, []edit{{
+		"protocol/replication/decide.go", "replicas.verified&^replicas.isolated != 0", "replicas.verified != 0",
+	}}},
+	{"link-to-follower-is-no-contact", "link-to-follower-and-memory-image", adoptsLess + "|" + appliesOther, []edit{{
+		"protocol/replication/isolation.go", " && !s.lacksLinkToLeader", "",
+	}}},
+	{"isolated-pair-needs-registry", "frozen-follower-and-wipe", adoptsLess + "|" + appliesOther, []edit{{
+		"protocol/replication/isolation.go", "return isRegistryDamaged &&", "return false && isRegistryDamaged &&",
+	}}},
+	{"isolated-leader-steps-down", "frozen-leader-and-snapshot-restore", mustWait + "|" + appliesOther, []edit{{
+		"protocol/replication/isolation.go", "if s.detectedAt != 0 &&", "if false &&",
+	}}},
+	{"old-append-ends-no-isolation", "frozen-follower-and-wipe", adoptsLess + "|" + appliesOther, []edit{{
+		"protocol/replication/follower.go", " && request.ConfirmedIsolation == g.isolation.detectedAt", "",
+	}}},
+	{"leader-ends-isolation", "separate-isolations-and-wipe", noLeader, []edit{{"protocol/replication/follower.go", "g.endIsolation()", ""}}},
+	{"isolated-pair-suffices-with-registry", "outage-of-network-with-one-replica-down", noLeader, []edit{{
+		"protocol/replication/isolation.go", "return isRegistryDamaged &&", "return (true || isRegistryDamaged) &&",
+	}}},
+	{"stopped-clock-shows-isolation", "stopped-clocks-and-wipe", adoptsLess + "|" + appliesOther, []edit{{
+		"protocol/replication/isolation.go", "isolated = isolated.With(index)", "",
+	}}},
+	{"clock-step-shows-isolation", "stepped-clock-and-wipe", adoptsLess + "|" + appliesOther, []edit{{
+		"protocol/replication/isolation.go", "|| g.clock.Wall.Round(0)", "|| false && g.clock.Wall.Round(0)",
 	}}},
 	{"new-process-needs-raft-term", "deposed-leader-and-silent-rollback", appliesOther + "|" + lacksSavedBlock, []edit{{
 		"protocol/replication/registry_writes.go", "if image.MayBeRolledBack && processes", "if false && processes",

@@ -46,7 +46,7 @@ type scenario struct {
 var scenarios = slices.Concat(electionScenarios, evidenceScenarios, insertScenarios, cleanupScenarios, dropScenarios, trimScenarios,
 	ddlScenarios, salvageScenarios, voidScenarios, rebuildScenarios, progressScenarios, handoverScenarios, slowScenarios, mergeScenarios, throttleScenarios,
 	forcedScenarios, unprovenScenarios, foreignRegistryScenarios, partialCheckpointScenarios, queueScenarios, streamScenarios, growthScenarios, partialBatchScenarios, backupScenarios,
-	replacementScenarios, deleteScenarios, earlyCommitScenarios, allowanceScenarios)
+	replacementScenarios, isolationScenarios, deleteScenarios, earlyCommitScenarios, allowanceScenarios)
 
 // script holds the operations of a scenario.
 type script struct{ *group }

@@ -59,6 +59,7 @@ type reporters struct {
 	// voters have a journal that nothing shows to be old. An empty, replaced or old disk is no evidence.
 	voters               manifest.ReplicaSet
 	verified             manifest.ReplicaSet
+	isolated             manifest.ReplicaSet // Those of verified that findIsolatedReplicas returns.
 	hasJournal, hasFiles bool
 	hasUnloggedFile      bool // See Evidence.isUnlogged.
 }
@@ -82,6 +83,9 @@ func Decide(evidence Evidence) Decision {
 	command := cmp.Or(evidence.Command, &RestoreCommand{})
 	decision.CommandIDs = command.IDs
 	replicas := evidence.classifyReporters(decision.Start.Disks)
+	if evidence.mayHaveMissedReplacement(decision, replicas) {
+		replicas.verified = 0
+	}
 	assumedLost := command.AssumeLost &^ replicas.voters
 	hasAllReports := replicas.all|assumedLost == manifest.AllReplicas && replicas.all.Len() >= quorumSize
 	isRegistryComplete := decision.RegistryProblem == "" && evidence.Image.IsUntouched && !replicas.hasUnloggedFile
@@ -206,6 +210,7 @@ func (e *Evidence) classifyReporters(disks manifest.Disks) (replicas reporters) 
 		replicas.hasJournal = replicas.hasJournal || replicas.voters != 0 || report.Last.Index > 0
 		replicas.hasFiles = replicas.hasFiles || report.HasFiles
 	}
+	replicas.isolated = e.findIsolatedReplicas(replicas.verified)
 	return replicas
 }
 
@@ -232,14 +237,15 @@ func FormatDamagedDisks(names []string) string {
 
 // describeRollbackRisk returns why a registry whose stamp matches can still be as old as the disks of replicas, or "".
 func (e *Evidence) describeRollbackRisk(replicas reporters) string {
+	hasObserver := replicas.verified&^replicas.isolated != 0 // A running node that reads etcd notices that the revision has fallen.
 	switch {
 	case e.Image.MayBeRolledBack:
 		return "etcd has restarted or changed its leader since the last write"
-	case e.IsEtcdExternal && replicas.verified == 0: // Other clients can hide a snapshot restore from all but a running node.
-		return "etcd is external and every replica that answered has restarted"
-	case e.Image.MayBeReverted && replicas.verified == 0: // A running node notices that the revision has fallen.
+	case e.IsEtcdExternal && !hasObserver: // Other clients can hide a snapshot restore from all but such a node.
+		return "etcd is external and every replica that answered has restarted or was isolated"
+	case e.Image.MayBeReverted && !hasObserver:
 		return "the clock of a coordinator has jumped, differs from this node's or is unknown, as after the revert of a virtual machine, " +
-			"and every replica that answered has restarted"
+			"and every replica that answered has restarted or was isolated"
 	}
 	return ""
 }
@@ -248,6 +254,9 @@ func (e *Evidence) describeInsufficientReports(decision Decision, replicas repor
 	reason := "the replicas that answered may lack saved inserts"
 	if others := replicas.all &^ replicas.voters; others != 0 {
 		reason += FormatDamagedDisks(ListNames(e.Names, others))
+	}
+	if replicas.isolated != 0 {
+		reason += fmt.Sprintf(" (paused or isolated since the last leader: %s)", strings.Join(ListNames(e.Names, replicas.isolated), ", "))
 	}
 	switch {
 	case decision.RegistryProblem != "":

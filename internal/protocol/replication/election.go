@@ -324,6 +324,7 @@ func (g *Group) handleVote(from int, vote *Vote) {
 	if c == nil || c.phase != voting || c.round != vote.Round {
 		return
 	}
+	g.isolation.lacksLinkToLeader = vote.IsLeaderElected
 	if vote.IsLeaderElected { // This replica can lack a link to that leader.
 		g.election.isRestoreRequested = false
 	}

@@ -128,6 +128,9 @@ func (g *Group) handleAppend(message Message, request *Append) {
 			g.requestSnapshot(f)
 		}
 	}
+	if isConfirmed && request.ConfirmedIsolation == g.isolation.detectedAt && f.match >= request.Last {
+		g.endIsolation()
+	}
 	g.applyThrough(min(f.commitIndex, f.match))
 }
 
@@ -194,7 +197,7 @@ func (g *Group) describeJournal() Report {
 	return Report{
 		Process: g.config.Process, DiskID: g.config.DiskID, State: g.getState(),
 		Promised: g.state.Promised, Last: g.log.getLast().Position, Applied: g.manifest.Head.Position,
-		UnixTime: g.clock.Wall.Unix(),
+		UnixTime: g.clock.Wall.Unix(), IsolatedAt: g.isolation.detectedAt,
 	}
 }
 

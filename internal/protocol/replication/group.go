@@ -93,6 +93,8 @@ type Clock struct {
 	SchedulingDelay time.Duration
 	// RegistryLatency is the average duration of the node's calls to the registry, or 0 if none has just succeeded.
 	RegistryLatency time.Duration
+	// IsRegistryMonitored says that the node's periodic reads of the lineage and of its shard's processes are not overdue.
+	IsRegistryMonitored bool
 }
 
 // Disk is what a replica finds when it starts.
@@ -133,6 +135,7 @@ type Group struct {
 	impairment impairmentState
 	slowness   slownessState
 	rejoin     rejoinState
+	isolation  isolationState
 	// failedMerges holds the targets of the pending merges of which an attempt has failed.
 	failedMerges map[inventory.File]bool
 
@@ -150,7 +153,7 @@ type Group struct {
 // New returns the state of a process that has just started.
 func New(config Config, disk Disk, clock Clock) *Group {
 	g := &Group{
-		config: config, clock: clock, manifest: manifest.New(),
+		config: config, clock: clock, manifest: manifest.New(), isolation: isolationState{contactAt: clock.Elapsed},
 		inventory: inventory.New(disk.Files, disk.Staged), failedMerges: map[inventory.File]bool{},
 	}
 	g.AddSalvageFiles(disk.SalvageNames...)
@@ -169,7 +172,11 @@ func New(config Config, disk Disk, clock Clock) *Group {
 }
 
 // SetClock advances the clocks. The caller sets them before each event.
-func (g *Group) SetClock(clock Clock) { g.clock = clock }
+func (g *Group) SetClock(clock Clock) {
+	previous := g.clock
+	g.clock = clock
+	g.detectIsolation(previous)
+}
 
 // Tick runs the timers. peers holds the process of each replica whose heartbeats the node currently receives, or 0.
 // The caller invokes it about every 100 ms, except before GetIdleDeadline, and at once when peers changes.

@@ -81,6 +81,7 @@ func (g *Group) becomeLeader(adopted *adoption) {
 	l.checks.recordVerification(now, g.getCheckInterval(), l.writer.SizeBytes())
 	l.restore = restoreState{checkRound: 1, index: start.Position.Index, isCheckpointPartial: l.writer.IsPartial()}
 	g.leadership = l
+	g.endIsolation()
 	for replica := range l.followers {
 		progress := &l.followers[replica]
 		progress.known, progress.next, progress.isAppendDue = start.Progress[replica], start.Position.Index+1, true
@@ -222,7 +223,7 @@ func (g *Group) sendAppend(replica int) {
 		IsUnindexed: !g.state.Unindexed.isEmpty(), NeedsRegistryProbe: g.impairment.current == stalledJournal || g.isTransferDue(replica) || g.isFasterFollower(replica),
 	}
 	if progress.isConfirmed {
-		request.Confirmed = progress.report.Process
+		request.Confirmed, request.ConfirmedIsolation = progress.report.Process, progress.report.IsolatedAt
 	}
 	if progress.needsSnapshot && !g.contains(progress.report.Applied) {
 		request.Abandoned = progress.report.Applied

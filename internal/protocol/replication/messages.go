@@ -61,6 +61,8 @@ type Append struct {
 	IsUnindexed bool `cbor:"14,keyasint,omitzero"`
 	// NeedsRegistryProbe asks for Report.HasRegistryAccess, because the leader is stalled or slow, or the follower is due to take over.
 	NeedsRegistryProbe bool `cbor:"15,keyasint,omitzero"`
+	// ConfirmedIsolation repeats the IsolatedAt of the follower's last Report.
+	ConfirmedIsolation time.Duration `cbor:"130,keyasint,omitzero"`
 }
 
 // Report is a replica's state.
@@ -83,6 +85,8 @@ type Report struct {
 	HasHeldFiles       bool           `cbor:"120,keyasint,omitzero"`
 	MinHeldEpoch       manifest.Epoch `cbor:"125,keyasint,omitzero"`
 	IsSalvageAfterLoss bool           `cbor:"126,keyasint,omitzero"`
+	// IsolatedAt is 0 unless the process has been isolated since a leader last reached it. See isolationState.detectedAt.
+	IsolatedAt time.Duration `cbor:"130,keyasint,omitzero"`
 
 	// The answer to the appends of Epoch.
 	Epoch          manifest.Epoch `cbor:"13,keyasint,omitzero"`

@@ -1,0 +1,72 @@
+package replication
+
+import (
+	"time"
+
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+// IsolationTimeout is how long a replica can hear neither a peer nor the registry before it counts as isolated.
+// It exceeds leaderTimeout, which is the longest interval between the events of an idle group.
+const IsolationTimeout = 5 * time.Second
+
+// isolationState records whether the process has been without contact since a leader last reached it.
+//
+// A verified replica is evidence for two reasons that depend on contact: it would have learned of a second process of a node,
+// and it would have seen etcd's revision fall. After an isolation neither holds, so Decide counts it as restarted in
+// the cases that rely on them. journal/isolated-replicas.md has the argument.
+type isolationState struct {
+	contactAt time.Duration // When the replica last had a peer or the registry.
+	// detectedAt is the last time at which contactAt was IsolationTimeout old, or 0 once a leader has confirmed it.
+	// Appends from before a pause can still be buffered, so only one that repeats this value is a confirmation.
+	detectedAt time.Duration
+	// lacksLinkToLeader says that the last vote has named a leader which this replica does not reach. The link to that voter
+	// is then no contact, because the two others commit entries without this replica.
+	lacksLinkToLeader bool
+}
+
+// detectIsolation follows the change of the clocks from previous, and precedes the events. After a pause, those can be old.
+// The monotonic clock of a paused virtual machine can stop, so a step of the wall clock counts too.
+func (g *Group) detectIsolation(previous Clock) {
+	s, now := &g.isolation, g.clock.Elapsed
+	if now-s.contactAt > IsolationTimeout || g.clock.Wall.Round(0).Sub(previous.Wall.Round(0)) > IsolationTimeout {
+		s.detectedAt = now
+	}
+	reachableCount := g.getReachable().Len()
+	if g.clock.IsRegistryMonitored || reachableCount == replicaCount || reachableCount == quorumSize && !s.lacksLinkToLeader {
+		s.contactAt = now
+	}
+	// A rollback can make the guard of this epoch hold again, so only Decide may continue it.
+	if s.detectedAt != 0 && g.leadership != nil {
+		g.stepDown("the replica was paused or isolated, or its clock has advanced at once", g.config.Replica)
+	}
+}
+
+// endIsolation follows a confirmation by a leader, or the election of this replica.
+func (g *Group) endIsolation() { g.isolation = isolationState{contactAt: g.clock.Elapsed} }
+
+// findIsolatedReplicas returns those of the verified replicas that report an isolation. Beside one, it adds a replica whose
+// wall clock is behind, because both clocks of a paused virtual machine can have stopped.
+func (e *Evidence) findIsolatedReplicas(verified manifest.ReplicaSet) (isolated manifest.ReplicaSet) {
+	for replica, report := range e.Reports {
+		if !verified.Has(replica) || report.IsolatedAt == 0 {
+			continue
+		}
+		isolated = isolated.With(replica)
+		for index, other := range e.Reports {
+			if verified.Has(index) && report.UnixTime-other.UnixTime > int64(IsolationTimeout/time.Second) {
+				isolated = isolated.With(index)
+			}
+		}
+	}
+	return isolated
+}
+
+// mayHaveMissedReplacement reports whether the verified replicas are no evidence that the absent one has committed nothing
+// without them. It can have done so with a second process of one of their nodes while both were isolated, and the damage
+// to the registry has erased the record of that.
+func (e *Evidence) mayHaveMissedReplacement(decision Decision, replicas reporters) bool {
+	isRegistryDamaged := decision.RegistryProblem != "" || !e.Image.IsUntouched
+	hasStarted := decision.Adopted.Index > 0 // The registry of a new group is absent without any damage.
+	return isRegistryDamaged && hasStarted && replicas.isolated.Len() == quorumSize && replicas.voters != manifest.AllReplicas
+}
