@@ -138,6 +138,10 @@ func (g *group) waitForConfirmedSnapshot(ctx context.Context, options part.ReadO
 	if options.RequiresSalvagedRows && reply.Salvage != replication.NoSalvage || options.RequiresRebuiltRows && reply.LacksRebuiltRows {
 		return nil, g.newSalvageError(reply.Salvage)
 	}
+	if options.RequiresSalvagedRows && reply.MayHaveDoubledRows {
+		return nil, errcode.New(errcode.AllReplicasAreStale, "two shards can have stored the same offsets of a stream since a forced restore: follow `lodestone status`. "+
+			"A read that allows stale results shows both copies")
+	}
 	catchUpContext, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	waitError := g.waitForState(catchUpContext, func() bool {

@@ -11,11 +11,15 @@ That state follows from the existing entries of the catalog, so the doubled rang
 | Option | Result |
 | --- | --- |
 | Hand the parts of the adopted history to salvage | Not built. A void frees no offsets, so salvage would return the batch as one that this history has consumed. It needs a lookup in the other shard, whose batches can have other boundaries. |
-| Refuse reads | An operator needs them to find and remove one copy. |
-| A mark until a statement of the operator | Chosen |
+| Refuse all reads | An operator needs them to find and remove one copy. |
+| A mark until a statement of the operator | Chosen first. Reads that forbid stale results have no mark, so they still counted twice. |
+| That mark, and code 369 for those reads | Chosen |
 
-**Left.** Reads that forbid stale results, and so `INSERT ... SELECT`, still answer with both copies. While streams are paused after `--abandon-ddl`, the mark begins only with `RESUME STREAMS`.
+The mark and the refusal also cover the pause after `--abandon-ddl`, in which a shard cannot tell doubled offsets from those of a lost handover.
+
+**Left.** The archive of a view does not wait, as it does not for held inserts: drops and the TTL would stop. It keeps both copies, so its target needs the correction too. A leader or a reading replica of v0.4 answers as before.
 
 **Cost.** A leader visits the streams of its shard once for each version of the table. The mark also keeps `insert_queue = 0` waiting, as that of a pending salvage does.
+`INSERT ... SELECT` and `REPLACE PARTITION` cannot read the table until the operator's statement.
 
-**Test.** `TestDoubledOffsetsMarkResultsUntilSkip`, which failed on the previous build.
+**Tests.** `TestDoubledOffsetsMarkResultsUntilSkip`, which failed on the build before each step, and the scenario `handover-is-abandoned` with the mutation `stream-doubled-while-paused`.

@@ -57,6 +57,7 @@ var streamMutations = []mutation{
 		"protocol/reservation/commit.go", "len(insert.Parts)+len(insert.Blocks) > 0", "len(insert.Parts) > 0",
 	}}},
 	{"stream-lost-offsets", "voided-batch-returns", wrongAnswer, []edit{{"protocol/reservation/reserve.go", "block.IsFromFile || passed.IsEmpty()", "true"}}},
+	{"stream-doubled-while-paused", "handover-is-abandoned", "shard 2 reports", []edit{{recoveryPath, "s.listForeignOffsets() != nil ||", "s.ListMisplaced() != nil ||"}}},
 	{"stream-proposed", "batch-overlaps-proposal", consumedAgain, []edit{{verdictPath, ".Add(s.Proposed[offsets.Name]...)", ""}}},
 	{"stream-one-entry", "batches-overlap-in-one-entry", consumedAgain, []edit{{verdictPath, "if slices.ContainsFunc(c[offsets.Name], offsets.Overlaps) {", "if false {"}}},
 	{"stream-withdrawn", "overlap-with-withdrawn-entry", "passes offset", []edit{{verdictPath, " && current.Range.Gap.From >= reserved.Gap.From", ""}}},
@@ -481,7 +482,13 @@ func runHandoverIsAbandoned(s *script, r1, r2, r3 *node) {
 	}
 	s.waitForSync(r1, r2, r3)
 	s.sendBatch(s.group, 2, 4)
+	s.waitFor("shard 2 reports offsets of another shard", func() bool { return s.mayHaveDoubledRows(s.groups[1]) })
 	s.alterStreams(resumeStreams)
 	s.waitForSync(r1, r2, r3)
+	s.waitFor("shard 2 owns its offsets", func() bool { return !s.mayHaveDoubledRows(s.groups[1]) })
 	s.sendBatch(s.group, 2, 4)
+}
+
+func (s *script) mayHaveDoubledRows(g *group) bool {
+	return g.nodes[g.clients.leader].machine.GetStreamShard().MayHaveDoubledRows()
 }

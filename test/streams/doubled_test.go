@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
@@ -28,8 +29,8 @@ func (f *fixture) resendLostBatch() (holder *clustertest.Node, oldDirectory stri
 	return holder, oldDirectory
 }
 
-// WRONG-943. A count of 20, or a refusal, is correct.
-func TestExpectedFailureStaleReadOfOldDiskCountsResentBatchTwice(t *testing.T) {
+// Only the disk that was given up can answer for shard 1, and it has the batch that shard 2 has stored since.
+func TestStaleReadOfOldDiskDoesNotCountResentBatchTwice(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 2)
 	holder, oldDirectory := f.resendLostBatch()
@@ -37,12 +38,24 @@ func TestExpectedFailureStaleReadOfOldDiskCountsResentBatchTwice(t *testing.T) {
 	require.NoError(t, errors.Join(holder.Erase(), os.CopyFS(holder.DataDirectory, os.DirFS(oldDirectory))))
 	f.wipeRegistry()
 	f.startNodes(holder)
-	holder.WaitForResult(t, "SELECT count() FROM events", "30")
+	for _, node := range []*clustertest.Node{holder, f.listReplicas(2)[0]} {
+		clustertest.WaitUntil(t, "the old disk refuses the read of "+node.Name, func() error {
+			result, err := node.Execute(t, client.Request{Query: "SELECT count() FROM events"})
+			if err == nil {
+				t.Fatalf("%s has counted %s rows, expected a refusal", node.Name, result.Text())
+			}
+			if !strings.Contains(err.Error(), "the replica lacks a forced restore of its shard") {
+				return err
+			}
+			return nil
+		})
+	}
 }
 
 // The second forced restore adopts the disk that has the first copy of the batch.
 func TestDoubledOffsetsMarkResultsUntilSkip(t *testing.T) {
 	t.Parallel()
+	const sequentialCount = "SELECT count() FROM events SETTINGS select_sequential_consistency = 1"
 	f := startFixture(t, 2)
 	holder, oldDirectory := f.resendLostBatch()
 	replicas := f.listReplicas(1)
@@ -52,6 +65,7 @@ func TestDoubledOffsetsMarkResultsUntilSkip(t *testing.T) {
 	f.startNodes(replicas...)
 	f.waitForCommand("restore --assume-lost s1r2 --assume-lost s1r3", 0, "")
 	f.waitForCommand("status", 3, "RESUME STREAMS")
+	f.query("CREATE TABLE copy (id UInt64) ENGINE = MergeTree ORDER BY id")
 	requireMark := func() {
 		t.Helper()
 		for _, node := range replicas {
@@ -60,6 +74,9 @@ func TestDoubledOffsetsMarkResultsUntilSkip(t *testing.T) {
 		if result := f.node.MustExecuteWithRetries(t, client.Request{Query: "SELECT count() FROM events"}); !result.Stale {
 			t.Fatal("the result is not marked, although two shards have the offsets [10, 20)")
 		}
+		for _, query := range []string{sequentialCount, "INSERT INTO copy SELECT id FROM events"} {
+			f.requireError(client.Request{Query: query}, errcode.AllReplicasAreStale, "the same offsets of a stream")
+		}
 	}
 	requireMark()
 	f.query("ALTER TABLE events SKIP STREAM 's' TO OFFSET 20") // It precedes the record of the doubled offsets, and resolves none.
@@ -67,8 +84,10 @@ func TestDoubledOffsetsMarkResultsUntilSkip(t *testing.T) {
 	f.requireResult(selectStream("doubled_ranges", "s"), "['[10, 20)']")
 	f.waitForCommand("status", 2, "two shards have stored these offsets")
 	requireMark()
-	f.requireResult("SELECT count() FROM events SETTINGS select_sequential_consistency = 1", "30") // The known issue WRONG-211.
+	f.requireResult("SELECT count() FROM events", "30")
 
+	f.query("ALTER TABLE events DELETE WHERE id >= 10") // The operator can correct the rows meanwhile.
+	f.query("INSERT INTO events SETTINGS insert_deduplication_token = 'corrected' SELECT 's', number + 10 FROM numbers(10)")
 	f.query("ALTER TABLE events SKIP STREAM 's' TO OFFSET 20")
 	f.waitUntilHealthy()
 	clustertest.WaitUntil(t, "the mark ends", func() error {
@@ -77,6 +96,8 @@ func TestDoubledOffsetsMarkResultsUntilSkip(t *testing.T) {
 		}
 		return nil
 	})
+	f.requireResult(sequentialCount, "20")
+	f.requireResult("SELECT count() FROM copy", "0")
 }
 
 // The batches [10, 20) and [20, 30) of shard 2 are voided, between two that have their rows. The first of those is in shard 1.

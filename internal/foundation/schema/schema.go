@@ -92,7 +92,7 @@ type Table struct {
 
 	// Growths lists each increase of ShardCount, in order.
 	Growths []Growth `json:"growths,omitempty"`
-	// LastDropVersion is the version of the last REPLACE PARTITION, or of a later drop or recorded loss in a table with Growths, or 0. See growth.CheckRead.
+	// LastDropVersion is the version of the last REPLACE PARTITION, of a later recorded loss, or of a later drop in a table with Growths, or 0. See growth.CheckRead.
 	LastDropVersion uint64 `json:"last_drop_version,omitempty"`
 
 	Replacing   *Replacing   `json:"replacing,omitempty"`

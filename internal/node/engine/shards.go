@@ -20,13 +20,14 @@ const (
 	lossCheckInterval = 500 * time.Millisecond
 )
 
-var lossRecordWork = replica.Work{Effect: "moved tokens wait until the catalog has recorded a forced restore", Action: replica.RetryAction}
+var lossRecordWork = replica.Work{Effect: "moved tokens and moving streams wait until the catalog has recorded a forced restore", Action: replica.RetryAction}
 
-// RunLossRecords records in the catalog the forced restores of the grown tables that this node leads, until ctx ends. See manifest.Table.LossPosition.
+// RunLossRecords records in the catalog the forced restores of the groups that this node leads, if their tables have grown or their streams
+// move, until ctx ends. See manifest.Table.LossPosition.
 func (e *Engine) RunLossRecords(ctx context.Context) {
 	for wait.Sleep(ctx, lossCheckInterval) {
 		for _, table := range e.config.Catalog.GetState().ListStoredTables() {
-			if table.Growths == nil {
+			if table.Growths == nil && len(table.Streams.Placements) == 0 {
 				continue
 			}
 			var err error

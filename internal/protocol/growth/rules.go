@@ -95,7 +95,7 @@ func CheckRead(plannedDropVersion uint64, logged *schema.Table) error {
 }
 
 // CheckStaleRead refuses a stale read of several shards from a replica whose history lacks a loss that table has recorded.
-// It can have a token that another home has stored since.
+// It can have a token that another home has stored since, or offsets of a stream that has moved.
 func CheckStaleRead(state *manifest.Manifest, table *manifest.Table) error {
 	if table != nil && state.LacksRecordedLoss(table) {
 		return errcode.New(errcode.AllReplicasAreStale, "the replica lacks a forced restore of its shard, which has reached position %s, so it can have rows that another shard has stored again",

@@ -35,7 +35,7 @@ func listUnproven(state *manifest.Manifest, findDoubt func(MissingPart) manifest
 // mayLackDrops says that a forced restore can have given up drops by the TTL.
 func ListUnprovenAfterDDL(state *manifest.Manifest, table *manifest.Table, mayLackDrops bool) []UnprovenPart {
 	isForeign, mayHaveExpired := state.HasForeignGeneration(table), mayLackDrops && state.Version < table.TTLReplacedAt
-	mayBeInOtherHome := state.LacksRecordedLoss(table) && mayLackDrops
+	mayBeInOtherHome := table.HasGrown && state.LacksRecordedLoss(table) && mayLackDrops
 	if !isForeign && !mayHaveExpired && !mayBeInOtherHome {
 		return nil
 	}
@@ -88,7 +88,7 @@ func (i *Inspection) ListUnproven(state *manifest.Manifest, table *manifest.Tabl
 		part := findExpectedRange(state, file.GetRange())
 		doubts[part] = cmp.Or(doubts[part], table.FindPartDoubt(file.GetRange(), file.Epoch, i.Versions[index]), i.Doubts[part])
 		mayPrecedeStart := i.Versions[index] < table.StartVersion || table.StartVersion != 0 && table.IsForeignVersion(i.Versions[index])
-		if (state.LacksRecordedLoss(table) || mayPrecedeStart) && !manifest.IsQueuePartition(file.Partition) {
+		if (table.HasGrown && state.LacksRecordedLoss(table) || mayPrecedeStart) && !manifest.IsQueuePartition(file.Partition) {
 			doubts[part], needsSalvage[part] = cmp.Or(doubts[part], manifest.MayBeInOtherHome), true
 		}
 	}

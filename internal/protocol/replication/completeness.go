@@ -17,13 +17,14 @@ const (
 	PendingSalvage              // A replica has not judged all of its files. This ends without an operator.
 )
 
-// addCompleteness runs on a leader, and adds the present state to the fields MayLackRows, Salvage and LacksRebuiltRows of reply.
+// addCompleteness runs on a leader, and adds the present state to the fields MayLackRows, MayHaveDoubledRows, Salvage and LacksRebuiltRows of reply.
 // The last report of an unresponsive replica counts, because its pending files can be the only copies. The log has it for one that has not reported
 // to this leader. A replica that has not applied the loss causes only MayLackRows while it is down, because an operator has given up its rows.
 // Files from after the last loss do not count.
 func (g *Group) addCompleteness(reply *Reply) {
 	state := g.manifest
-	reply.MayLackRows = reply.MayLackRows || g.mayHaveDoubledRows() // The same mark says that the result can be wrong.
+	reply.MayHaveDoubledRows = reply.MayHaveDoubledRows || g.mayHaveDoubledRows()
+	reply.MayLackRows = reply.MayLackRows || reply.MayHaveDoubledRows
 	if !state.HasLoss() {
 		return
 	}
@@ -138,7 +139,7 @@ func (g *Group) recordHeldCopies() {
 func (g *Group) getConfirmedReply(read readWaiter) Reply {
 	reply := read.reply
 	if reply.Position == g.manifest.Head.Position {
-		reply.MayLackRows, reply.Salvage, reply.LacksRebuiltRows = false, NoSalvage, false
+		reply.MayLackRows, reply.Salvage, reply.LacksRebuiltRows, reply.MayHaveDoubledRows = false, NoSalvage, false, false
 	}
 	g.addCompleteness(&reply)
 	return reply

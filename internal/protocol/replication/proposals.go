@@ -207,6 +207,7 @@ func (g *Group) refuseRead(read readWaiter) {
 		reply := g.getConfirmedReply(read)
 		refusal.Position, refusal.NeedsRegistryCheck = reply.Position, true
 		refusal.MayLackRows, refusal.Salvage, refusal.LacksRebuiltRows = reply.MayLackRows, reply.Salvage, reply.LacksRebuiltRows
+		refusal.MayHaveDoubledRows = reply.MayHaveDoubledRows
 	}
 	g.reply(read.id, refusal)
 }

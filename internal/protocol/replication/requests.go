@@ -134,6 +134,8 @@ type Reply struct {
 	Salvage SalvageStage `cbor:"125,keyasint,omitempty"`
 	// LacksRebuiltRows says that those rows can be all that --from-parts has found. It implies a Salvage.
 	LacksRebuiltRows bool `cbor:"126,keyasint,omitempty"`
+	// MayHaveDoubledRows is the result of that method of stream.Shard. It implies MayLackRows, whose mark says that a result can be wrong.
+	MayHaveDoubledRows bool `cbor:"127,keyasint,omitempty"`
 }
 
 // Submit starts request. Exactly one Reply with id follows.

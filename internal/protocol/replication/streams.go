@@ -17,8 +17,14 @@ func (g *Group) DescribeStreams(selector stream.Selector) *stream.Snapshot {
 	snapshot := g.GetStreamShard().TakeSnapshot(selector, g.leadership.tickets.GetSourceEndOffsets())
 	if snapshot != nil {
 		snapshot.MayLackRows = g.maySalvageRows()
+		snapshot.NeedsLossRecord = g.doStreamsNeedLossRecord()
 	}
 	return snapshot
+}
+
+// doStreamsNeedLossRecord is false before the format version in which such a record fences reads. g.table is not nil.
+func (g *Group) doStreamsNeedLossRecord() bool {
+	return g.config.FormatVersion.Get() >= clusterformat.Version5 && g.GetStreamShard().NeedsLossRecord()
 }
 
 // doubledRowsCache has the result of stream.Shard.MayHaveDoubledRows, which visits every stream, and which no batch changes.

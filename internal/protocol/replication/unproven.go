@@ -43,7 +43,10 @@ func (g *Group) ListUnproven() []inventory.UnprovenPart {
 
 // FindUnrecordedLoss returns the manifest.Table.LossPosition that the catalog needs, if this replica leads. No unproven part is undecided then.
 func (g *Group) FindUnrecordedLoss() (_ manifest.Position, isNeeded bool) {
-	return g.manifest.Head.Position, g.leadership != nil && g.leadership.isServing() && g.manifest.IsAt(g.table) && !g.manifest.IsUncertain && g.manifest.HasUnrecordedLoss(g.table)
+	if g.leadership == nil || !g.leadership.isServing() || !g.manifest.IsAt(g.table) || g.manifest.IsUncertain {
+		return manifest.Position{}, false
+	}
+	return g.manifest.Head.Position, g.table.HasGrown && g.manifest.HasUnrecordedLoss(g.table) || g.doStreamsNeedLossRecord()
 }
 
 func (g *Group) getChoice() inventory.Choice {

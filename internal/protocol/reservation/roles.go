@@ -32,7 +32,7 @@ func checkLookup(shard Shard, request *Request, verdicts []manifest.Verdict) *Re
 	}
 	for index, block := range request.Blocks {
 		if verdicts[index].Kind == manifest.NewBlock && identity.GetKind(block) == identity.Token &&
-			(shard.Table.Version < shard.State.Version || shard.State.HasUnrecordedLoss(shard.Table)) {
+			(shard.Table.Version < shard.State.Version || shard.Table.HasGrown && shard.State.HasUnrecordedLoss(shard.Table)) {
 			return &Refusal{Code: errcode.TableIsReadOnly, Message: "the shard waits for the catalog to record its forced restore", IsTransient: true}
 		}
 	}

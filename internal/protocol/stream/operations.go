@@ -166,7 +166,7 @@ func (e Evidence) PlanBinds() (operations []Operation) {
 		placement := GetPlacement(e.Table.Streams, name)
 		// A paused shard can have forgotten offsets, which the next shard would accept.
 		snapshot := e.findSnapshot(placement.GetOpenSegment().Shard, placement.ReleaseVersion)
-		if snapshot != nil && snapshot.Pause == manifest.NotPaused && !e.Table.Streams.NeedsRepair {
+		if snapshot != nil && snapshot.Pause == manifest.NotPaused && !e.Table.Streams.NeedsRepair && !snapshot.NeedsLossRecord {
 			end := placement.getWritableRange(len(placement.Segments)-1, snapshot.Consumed[name]).To
 			operations = append(operations, Operation{
 				Kind: Bind, Name: name, Shard: placement.TargetShard, Offsets: schema.OffsetRange{From: end}, Tag: snapshot.getTag(placement, name, end),

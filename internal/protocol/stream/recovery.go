@@ -37,12 +37,26 @@ func PlanPause(state *manifest.Manifest, table *manifest.Table, change *manifest
 	return manifest.StreamPause{}
 }
 
+// NeedsLossRecord reports whether a stream is leaving the shard, and the catalog lacks the last forced restore of that. The next shard can
+// store the offsets that were given up, so a stale read must refuse a disk that has them: see growth.CheckStaleRead. That refuses every
+// history without the recorded position, so a record is renewed after each later loss.
+func (s Shard) NeedsLossRecord() bool {
+	return s.State.HasUnrecordedLoss(s.Table) && (s.Table.LossPosition != manifest.Position{} ||
+		slices.ContainsFunc(ListReleased(s.Table.Streams), func(name string) bool {
+			return GetPlacement(s.Table.Streams, name).GetOpenSegment().Shard == s.Table.Shard
+		}))
+}
+
 // ListMisplaced returns the consumed offsets that the catalog assigns to other shards, which can store them again. Only a
 // history or a catalog from another forced restore has any.
-func (s Shard) ListMisplaced() (misplaced []schema.StreamRange) {
-	if !s.knowsPlacement() || s.Table.Streams.NeedsRepair {
+func (s Shard) ListMisplaced() []schema.StreamRange {
+	if !s.knowsPlacement() || s.Table.Streams.NeedsRepair { // The pause has its own report.
 		return nil
 	}
+	return s.listForeignOffsets()
+}
+
+func (s Shard) listForeignOffsets() (misplaced []schema.StreamRange) {
 	for _, name := range slices.Sorted(maps.Keys(s.State.Consumed)) {
 		placement := GetPlacement(s.Table.Streams, name)
 		for _, offsets := range s.State.Consumed[name].Subtract(placement.getAssignedOffsets(s.Table.Shard)).Subtract(placement.Doubled) {
@@ -63,8 +77,9 @@ func ListUnresolved(catalog schema.StreamCatalog) (unresolved []schema.StreamRan
 }
 
 // MayHaveDoubledRows reports whether a result with the rows of the shard and of the others can count an offset twice.
+// After --abandon-ddl, only RESUME STREAMS tells such offsets from those of a lost handover.
 func (s Shard) MayHaveDoubledRows() bool {
-	return s.ListMisplaced() != nil || s.Table != nil && ListUnresolved(s.Table.Streams) != nil
+	return s.knowsPlacement() && s.listForeignOffsets() != nil || s.Table != nil && ListUnresolved(s.Table.Streams) != nil
 }
 
 // BatchRecord is the insert record of a batch in one file.

@@ -30,6 +30,8 @@ type Snapshot struct {
 	MayLackRows bool `cbor:"6,keyasint,omitempty"`
 	// HasVoid says that consumed offsets can lack their rows. Only a batch that is sent to the shard learns which.
 	HasVoid bool `cbor:"20,keyasint,omitempty"`
+	// NeedsLossRecord is the result of that method of Shard. No handover ends meanwhile.
+	NeedsLossRecord bool `cbor:"21,keyasint,omitempty"`
 }
 
 // TakeSnapshot returns the applied state, or nil if the node's catalog is not the one that the shard follows.

@@ -125,7 +125,7 @@ type ReadOptions struct {
 	IncludeDetached           bool   // Also return the parts of detached partitions.
 	SelectsRejected           bool   // Return the rejected inserts of the insert queue, in place of the rows of the table.
 	MinimumVersion            uint64 // Lowest acceptable schema.Table.Version.
-	RequiresSalvagedRows      bool   // Refuse a confirmed snapshot while salvage has rows of the shard, pending or held.
+	RequiresSalvagedRows      bool   // Refuse a confirmed snapshot while salvage has rows of the shard, pending or held, or another shard can have its rows too.
 	RequiresRebuiltRows       bool   // Refuse it only while those can be all rows that --from-parts has found.
 	// LastDropVersion, if not 0, is that of the plan. A stale snapshot then shows the drops that the replica has not logged.
 	LastDropVersion uint64

@@ -14,7 +14,7 @@ type RecordLoss struct {
 	TableUUID   string            `json:"table_uuid"`
 	Shard       int               `json:"shard"`
 	Position    manifest.Position `json:"position"`
-	// FencesReads makes the record the table's LastDropVersion: like a drop, a loss lets a token move to another home. It needs clusterformat.Version5.
+	// FencesReads makes the record the table's LastDropVersion: like a drop, a loss lets another shard store the same rows. It needs clusterformat.Version5.
 	FencesReads bool `json:"fences_reads,omitempty"`
 }
 
