@@ -162,33 +162,36 @@ func abandonArchives(table *schema.Table, firstSkippedVersion uint64) {
 }
 
 // requireArchives returns an *ArchiveNeededError unless the views that the planned change affects have stored their rows.
+//
+// Invariant: no insert is unarchived at the entry that redefines its view. A query can have returned its derived rows, which would change.
+// Only a seal of the whole source proves that, because inserts continue during an archive without one.
 func (p *planner) requireArchives() error {
+	flushedRollups, removedIDs := slices.Clone(p.redefinedRollups), map[string][]string{}
 	for _, uuid := range slices.Sorted(maps.Keys(p.change.Operations)) {
 		table := p.state.FindTableByUUID(uuid).Definition
-		var removedIDs []string
 		for _, operation := range p.change.Operations[uuid] {
-			if operation.Kind == manifest.DropPartition || operation.Kind == manifest.DetachPartition || operation.Kind == manifest.DeleteRows {
-				removedIDs = append(removedIDs, operation.Partition)
+			isRemoval := operation.Kind == manifest.DropPartition || operation.Kind == manifest.DetachPartition || operation.Kind == manifest.DeleteRows
+			if isRemoval && table.IsRollupSource() {
+				removedIDs[uuid] = append(removedIDs[uuid], operation.Partition)
 			}
 			for _, rollup := range table.Rollups { // POPULATE covers only the rows that were attached.
-				if operation.Kind == manifest.AttachPartition && table.IsRollupSource() && rollup.ArchivedVersion == 0 {
-					p.flushedRollups = append(p.flushedRollups, rollup)
+				if isRemoval && table.IsRollupTarget() || operation.Kind == manifest.AttachPartition && table.IsRollupSource() && rollup.ArchivedVersion == 0 {
+					flushedRollups = append(flushedRollups, rollup)
 				}
 			}
 		}
-		switch {
-		case removedIDs == nil:
-		case table.IsRollupTarget():
-			p.flushedRollups = append(p.flushedRollups, table.Rollups...)
-		case table.IsRollupSource():
-			if err := p.consumeSeal(table, removedIDs); err != nil {
-				return err
-			}
-		}
 	}
-	for _, rollup := range p.flushedRollups {
+	for _, rollup := range flushedRollups { // These come first, so that no seal waits for them.
 		if version, hasRun := p.archivedVersions[rollup.SourceUUID]; !hasRun || rollup.ArchivedVersion <= version {
 			return &ArchiveNeededError{Source: p.state.FindTableByUUID(rollup.SourceUUID).Definition}
+		}
+	}
+	for _, rollup := range p.redefinedRollups {
+		removedIDs[rollup.SourceUUID] = []string{""}
+	}
+	for _, uuid := range slices.Sorted(maps.Keys(removedIDs)) {
+		if err := p.consumeSeal(p.state.FindTableByUUID(uuid).Definition, removedIDs[uuid]); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -202,7 +205,9 @@ func (p *planner) consumeSeal(source *schema.Table, partitionIDs []string) error
 		(!source.IsArchived(source.Seal.Version-1) || source.HasInsertQueue()) && p.checkedSeals[source.UUID] != source.Seal.Version {
 		return &ArchiveNeededError{Source: source, SealedPartitionIDs: partitionIDs}
 	}
-	p.changeDefinition(source.UUID).Seal = nil
+	if !slices.Contains(p.change.DroppedTables, source.UUID) {
+		p.changeDefinition(source.UUID).Seal = nil
+	}
 	return nil
 }
 

@@ -55,8 +55,8 @@ type planner struct {
 	entry   Entry
 	// replaced is the table that CREATE OR REPLACE drops, or nil.
 	replaced *Table
-	// flushedRollups must have been archived since archivedVersions, which are those of AfterArchives.
-	flushedRollups                 []schema.Rollup
+	// redefinedRollups derive other rows, or none, after the change. archivedVersions and checkedSeals are those of AfterArchives.
+	redefinedRollups               []schema.Rollup
 	archivedVersions, checkedSeals map[string]uint64
 	drainedVersions                map[string]uint64
 }

@@ -97,7 +97,7 @@ func (p *planner) checkRollups(altered, previous *schema.Table) error {
 	return nil
 }
 
-// keepDerivedRows makes an archive precede a MODIFY COLUMN after which rollup could derive other values from the earlier inserts.
+// keepDerivedRows makes an archive precede an ALTER after which rollup could derive other values from the earlier inserts.
 // canFail is the new result of CheckRollup.
 func (p *planner) keepDerivedRows(rollup schema.Rollup, source, altered, previous *schema.Table, canFail bool) error {
 	couldFail := slices.ContainsFunc(source.Rollups, func(r schema.Rollup) bool { return r.ViewUUID == rollup.ViewUUID && r.CanFail })
@@ -106,15 +106,30 @@ func (p *planner) keepDerivedRows(rollup schema.Rollup, source, altered, previou
 		if old == nil || old.Type.Equal(c.Type) && (old.Expression == c.Expression || altered.IsRollupSource()) {
 			continue
 		}
-		isRead := altered.IsRollupSource() && (strings.Contains(rollup.Query, c.Name) || strings.Contains(strings.ReplaceAll(rollup.Query, "count(*)", ""), "*"))
+		isRead := altered.IsRollupSource() && (canReadName(rollup.Query, c.Name) || strings.Contains(strings.ReplaceAll(rollup.Query, "count(*)", ""), "*"))
 		if canFail && (!couldFail || isRead && !column.HasSameValues(old.Type, c.Type) || old.Expression != c.Expression) {
 			return errcode.New(errcode.IllegalColumn, "a saved row could make it fail after the change of column %q", c.Name)
 		}
 		if isRead || !altered.IsRollupSource() {
-			p.flushedRollups = append(p.flushedRollups, rollup)
+			p.redefinedRollups = append(p.redefinedRollups, rollup)
+		}
+	}
+	// A dotted name can select a column, or a field of a tuple, so a column that appears or disappears can change its meaning.
+	for _, c := range slices.Concat(ListVisibleColumns(altered), ListVisibleColumns(previous)) {
+		isDotted := strings.Contains(c.Name, ".") || c.Type.Kind == column.KindTuple
+		if altered.IsRollupSource() && isDotted && (altered.FindColumn(c.Name) == nil || previous.FindColumn(c.Name) == nil) && canReadName(rollup.Query, c.Name) {
+			if canFail && !couldFail {
+				return errcode.New(errcode.IllegalColumn, "a saved row could make it fail after the change of column %q", c.Name)
+			}
+			p.redefinedRollups = append(p.redefinedRollups, rollup)
 		}
 	}
 	return nil
+}
+
+// canReadName reports whether a formatted query contains each dot-separated part of name. That query has escapes in its names.
+func canReadName(query, name string) bool {
+	return !slices.ContainsFunc(strings.Split(name, "."), func(part string) bool { return !strings.Contains(query, strings.Trim(sql.QuoteName(part), "`")) })
 }
 
 // asteriskArgument matches a formatted query in which * can be the argument of a function, and never a multiplication.
@@ -154,7 +169,7 @@ func (p *planner) changeRollup(view *schema.Table, change func(table *schema.Tab
 		table := p.changeDefinition(uuid)
 		index := slices.IndexFunc(table.Rollups, isOfView)
 		if uuid == view.View.TargetUUID {
-			p.flushedRollups = append(p.flushedRollups, table.Rollups[index])
+			p.redefinedRollups = append(p.redefinedRollups, table.Rollups[index])
 		}
 		table.Rollups, table.RollupVersion = slices.Clone(table.Rollups), table.Version
 		change(table, index)
@@ -215,15 +230,12 @@ func (p *planner) modifyViewQuery(name sql.TableName, commands []sql.AlterComman
 		p.fenceViewTargets(source.UUID)
 		return nil
 	}
-	canFail := false
-	p.changeRollup(view, func(changed *schema.Table, index int) {
+	p.changeRollup(view, func(changed *schema.Table, index int) { // Its seal leaves no insert that the new query has not checked.
+		var canFail bool
 		changed.Rollups[index].Query = query
 		changed.Rollups[index].SetFunctionVersion(described.FunctionVersion)
 		canFail, err = p.CheckRollup(changed.Rollups[index], source, target)
 		changed.Rollups[index].CanFail = canFail && changed.UUID == source.UUID
 	})
-	if err != nil || !canFail {
-		return err
-	}
-	return p.consumeSeal(source, []string{""}) // No insert that the new query has not checked may remain.
+	return err
 }

@@ -55,7 +55,7 @@ func (p *planner) archiveBeforeZonedDefault(view *schema.Table, fields []column.
 		}
 		for index, c := range target.Columns {
 			if !c.Hidden && previous.FindColumnByID(c.ID) == nil && targetLayout.IsReadByDefault(inputIndex, index) {
-				p.flushedRollups = append(p.flushedRollups, target.Rollups[rollupIndex])
+				p.redefinedRollups = append(p.redefinedRollups, target.Rollups[rollupIndex])
 				return nil
 			}
 		}

@@ -1,0 +1,17 @@
+# LOSS-946: DROP VIEW beside inserts removed rows that queries had returned
+
+**Found by** a model that wrote none of the code, by reading, and then on real processes. It needs no fault.
+
+**How it showed.** Sequential reads of a target returned the rows of 71 inserts that ran during `DROP VIEW`, and 54 were absent afterwards. `MODIFY QUERY` and a new default of the target changed such rows instead.
+
+**Cause.** The statement waited for one archive that had begun after it. Inserts continue during an archive, and their rows are only derived, so the last entry of the statement took their definition away.
+
+**Fix.** Each statement that redefines a view also needs a seal of the whole source with no unarchived insert, as `TRUNCATE` of the source does. It replaces the special case for a new query that can fail.
+
+**Cost.** If inserts continue, a second, small archive follows, in which they get the retryable code 242. Its duration was not measured at scale.
+
+**Rejected.** To keep the earlier definition until the next archive would refuse no insert. But every reader, backup and salvage would then need two queries for one view, and a dropped view would still bind its source.
+
+**Left on disks.** Nothing records which inserts were affected. The changelog says how to check a target.
+
+**Test.** `TestChangeOfViewKeepsRowsThatQueriesHaveReturned`.
