@@ -31,6 +31,7 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [WRONG-202](bugs/WRONG-202.md) | After `ADD SHARDS` and a second forced restore, `--keep-unproven` counts a retried token twice. | **Fixed** | `TestSecondForcedRestoreListsMovedTokens` |
 | [WRONG-203](bugs/WRONG-203.md) | A retry that overtakes its queued copy after `ADD COLUMN` stores other values. | **Fixed** | `TestRetryDoesNotOvertakeQueuedCopy` |
 | [WRONG-204](bugs/WRONG-204.md) | `RESTORE` revives deleted rows if the newest records of deletes are lost and the table is gone. | **Fixed** for lost records. To a cluster that never had the table, an older copy of the whole destination is indistinguishable from a current one. | `TestDeleteRecordsOfThreeClusters/ends` |
+| [WRONG-913](bugs/WRONG-913.md) | A table that `RESTORE` has not created replaces another, and returns deleted rows. | **Fixed** by a refusal for a returning original, and for a table that was filled from a restored copy. It remains for a `DELETE` in a table that a query has filled: the catalog does not know that two such tables have the same rows. | `TestStatementsOnThreeShards/original`, `TestStatementsOnThreeShards/filled`, `TestExpectedFailureDeleteOfFilledTableIsNotChecked` |
 | [WRONG-205](bugs/WRONG-205.md) | A `DELETE` silently keeps a row for which its condition fails. | **Fixed:** the statement is refused, or the row is reported. | `TestUncheckedRowsAreKeptAndReported` |
 | [WRONG-206](bugs/WRONG-206.md) | After `--assume-lost`, and beside held inserts, results lack saved rows without a mark. | **Fixed** by a mark or a refusal. Across an election that needs cluster format version 5. | `TestElectionKeepsPendingSalvage`, `TestAssumedLostReplicaReturnsItsRowsOnce`, `TestHeldInsertRefusesStatementsThatNeedEverySavedRow` |
 | [WRONG-207](bugs/WRONG-207.md) | An old disk replays an insert that the operator has discarded. | **Fixed** by a wait or a hold. A discard from before finalization is still forgotten with the last disk that has its record. | `TestOldDiskWaitsForOnlyRecordOfDiscard`, `TestDiscardOutlivesDisksThatHaveRunIt`, `TestOldDiskHoldsInsertAfterLostRecordOfDiscard` |

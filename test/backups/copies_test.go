@@ -257,15 +257,79 @@ func testDescendantsDoNotReturnDeletedRows(f *fixture) {
 	requireIDs("[1,2,3]")
 }
 
-// WRONG-913. Each result should lack the deleted row, or a statement should be refused.
-func TestExpectedFailureTableThatWasNotRestoredReturnsDeletedRows(t *testing.T) {
+// WRONG-913
+func testOriginalDoesNotReturnDeletedRows(f *fixture) {
+	const exchange = "EXCHANGE TABLES original.t AND original.copy"
+	requireIDs := func(expected string) {
+		f.t.Helper()
+		f.requireResult("SELECT arraySort(groupArray(id)) FROM original.t", expected)
+	}
+	requireRefusals := func(statements ...string) {
+		f.t.Helper()
+		for _, statement := range statements {
+			f.requireError(statement, errcode.BadArguments, "its restored replacement")
+		}
+	}
+	// The original has had the DELETE that its replacement repeats.
+	f.createPeople("original.t")
+	f.runStatements("BACKUP TABLE original.t TO File('original')", "DELETE FROM original.t WHERE id = 4", "RESTORE TABLE original.t AS original.copy FROM File('original')",
+		exchange, "ALTER TABLE original.t REPEAT RESTORED DELETES", exchange, exchange, "DELETE FROM original.t WHERE id = 1")
+	requireRefusals(exchange, "RENAME TABLE original.t TO original.old, original.copy TO original.t")
+	requireIDs("[2,3]")
+
+	// A second replacement lacks the row by its restore.
+	f.runStatements("DROP TABLE original.t", "RESTORE TABLE original.t FROM File('original')")
+	requireRefusals(exchange)
+	f.runStatements("DROP TABLE original.t")
+	requireRefusals("RENAME TABLE original.copy TO original.t")
+	f.runStatements("RENAME TABLE original.copy TO original.t SETTINGS allow_deleted_rows = 1")
+	requireIDs("[1,2,3]")
+
+	// The name in use is not that of the backup.
+	const exchangeLive = "EXCHANGE TABLES original.live AND original.copy"
+	f.runStatements("RENAME TABLE original.t TO original.live", "RESTORE TABLE original.t AS original.copy FROM File('original')", exchangeLive, "DELETE FROM original.live WHERE id = 2")
+	requireRefusals(exchangeLive)
+	f.runStatements(exchangeLive+" SETTINGS allow_deleted_rows = 1", exchangeLive)
+}
+
+// WRONG-913
+func testFilledTableDoesNotReturnDeletedRows(f *fixture) {
+	const fill = "INSERT INTO filled.%s SELECT * FROM filled.%s"
+	f.createPeople("filled.t")
+	f.runStatements("BACKUP TABLE filled.t TO File('filled')", "RESTORE TABLE filled.t AS filled.copy FROM File('filled')",
+		"CREATE TABLE filled.selected ORDER BY id AS SELECT * FROM filled.copy", "CREATE TABLE filled.derived ORDER BY id AS SELECT * FROM filled.selected",
+		"CREATE TABLE filled.inserted AS filled.t", fmt.Sprintf(fill, "inserted", "copy"),
+		"CREATE TABLE filled.replaced AS filled.t", "ALTER TABLE filled.replaced REPLACE PARTITION tuple() FROM filled.copy", "DELETE FROM filled.t WHERE id = 1")
+	for _, name := range []string{"selected", "derived", "inserted", "replaced"} {
+		for _, statement := range []string{
+			"EXCHANGE TABLES filled.t AND filled.%s", "INSERT INTO filled.t SELECT * FROM filled.%s", "CREATE OR REPLACE TABLE filled.t ORDER BY id AS SELECT * FROM filled.%s",
+		} {
+			f.requireError(fmt.Sprintf(statement, name), errcode.BadArguments, "was filled from filled.copy")
+		}
+	}
+	f.requireError("ALTER TABLE filled.t REPLACE PARTITION tuple() FROM filled.replaced", errcode.BadArguments, "was filled from filled.copy")
+
+	// A table can be filled again, and the one in use keeps no record of its source.
+	f.runStatements("RENAME TABLE filled.derived TO filled.report", "RESTORE TABLE filled.t AS filled.later FROM File('filled')",
+		"TRUNCATE TABLE filled.inserted", fmt.Sprintf(fill, "inserted", "later"), "EXCHANGE TABLES filled.t AND filled.inserted")
+	f.requireResult("SELECT arraySort(groupArray(id)) FROM filled.t", "[2,3,4]")
+	f.runStatements("EXCHANGE TABLES filled.t AND filled.selected SETTINGS allow_deleted_rows = 1", "CREATE OR REPLACE TABLE filled.t ORDER BY id AS SELECT * FROM filled.t")
+	f.requireResult("SELECT arraySort(groupArray(id)) FROM filled.t", "[1,2,3,4]")
+
+	f.runStatements("CREATE OR REPLACE TABLE filled.t AS filled.copy")
+	f.requireError(fmt.Sprintf(fill, "t", "copy"), errcode.BadArguments, "restore it again")
+	f.runStatements(fmt.Sprintf(fill, "t", "later"))
+	f.requireResult("SELECT arraySort(groupArray(id)) FROM filled.t", "[2,3,4]")
+}
+
+// WRONG-913. A table that a query has filled belongs to no lineage. The result should lack the deleted row, or a statement should be refused.
+func TestExpectedFailureDeleteOfFilledTableIsNotChecked(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 1, "")
 	f.createPeople("t")
-	f.runStatements("BACKUP TABLE t TO File('b')", "RESTORE TABLE t AS copy FROM File('b')", "EXCHANGE TABLES t AND copy", "DELETE FROM t WHERE id = 1", "EXCHANGE TABLES t AND copy")
+	f.runStatements("BACKUP TABLE t TO File('b')", "RESTORE TABLE t AS copy FROM File('b')", "CREATE OR REPLACE TABLE t ORDER BY id AS SELECT * FROM copy",
+		"DELETE FROM t WHERE id = 1", "EXCHANGE TABLES t AND copy")
 	f.requireResult("SELECT count() FROM t WHERE id = 1", "1")
-	f.runStatements("DELETE FROM t WHERE id = 2", "CREATE TABLE filled ORDER BY id AS SELECT * FROM copy", "EXCHANGE TABLES t AND filled")
-	f.requireResult("SELECT count() FROM t WHERE id = 2", "1")
 }
 
 // WRONG-822

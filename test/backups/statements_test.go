@@ -42,6 +42,8 @@ func TestStatementsOnThreeShards(t *testing.T) {
 	f.runSubtest("positions", testCopiesKeepColumns)
 	f.runSubtest("replaced", testReplacementDoesNotReturnDeletedRows)
 	f.runSubtest("lineage", testDescendantsDoNotReturnDeletedRows)
+	f.runSubtest("original", testOriginalDoesNotReturnDeletedRows)
+	f.runSubtest("filled", testFilledTableDoesNotReturnDeletedRows)
 	f.runSubtest("suspended", testBackupKeepsSuspendedDeletes)
 	f.runSubtest("derived", testCopyOfDerivedTarget)
 	f.runSubtest("uncertain", testLoadBesideEqualInsertOfUncertainAge)

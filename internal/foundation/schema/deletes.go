@@ -7,6 +7,8 @@ type Delete struct {
 	// ReissuedVersion is the table version of the last forced generation that found the delete unfinished, or 0. It needs cluster format
 	// version 5. A file that an abandoned generation has written can have an applied version above Version, and still have the rows.
 	ReissuedVersion uint64 `json:"reissued_version,omitempty"`
+	// IsRepeated says that REPEAT RESTORED DELETES has run the delete of another table. It needs cluster format version 5.
+	IsRepeated bool `json:"is_repeated,omitempty"`
 	// IsReopened says that a forced generation has reissued the delete after its end, so its condition can be erased.
 	IsReopened  bool   `json:"is_reopened,omitempty"`
 	PartitionID string `json:"partition_id,omitempty"` // Empty means all partitions.

@@ -43,6 +43,11 @@ func (r *Restored) ListSources() []RestoredSource {
 	return append(slices.Clip(r.EarlierSources), RestoredSource{UUID: r.SourceUUID, Name: r.SourceName, Version: r.GetSourceVersion()})
 }
 
+// HasSourceName reports whether one of ListSources had name, which includes its database.
+func (r *Restored) HasSourceName(name string) bool {
+	return slices.ContainsFunc(r.ListSources(), func(source RestoredSource) bool { return source.Name == name })
+}
+
 // RecordLoss says that shards of a backed-up table had lost the records of removed inserts that its views keep. It needs cluster format version 5.
 type RecordLoss struct {
 	Shards []int `json:"shards"`

@@ -125,9 +125,9 @@ func (x *execution) insertSelect(ctx context.Context, statement *sql.Insert) err
 	source := *statement.Select
 	source.Settings = append(slices.Clip(source.Settings),
 		sql.Setting{Name: "select_sequential_consistency", Value: "1"}, sql.Setting{Name: "skip_unavailable_shards", Value: "0"})
-	var copies []*schema.Table
-	writer := &insertWriter{insert: insert, checkSources: func(fields []column.Field) (err error) {
-		if copies, err = x.checkCopy(statement); err != nil {
+	writer := &insertWriter{insert: insert, checkSources: func(fields []column.Field) error {
+		copies, err := x.checkCopy(statement)
+		if err != nil {
 			return err
 		}
 		return x.checkCopiedPositions(ctx, &source, fields, insert, copies)
@@ -136,7 +136,7 @@ func (x *execution) insertSelect(ctx context.Context, statement *sql.Insert) err
 		insert.ReportSourceFailure(ctx, err)
 		return err
 	}
-	if err := x.checkLaterDeletes(ctx, insert, copies); err != nil {
+	if err := x.checkLaterDeletes(ctx, insert); err != nil {
 		return err
 	}
 	saved, err := insert.Commit(ctx)

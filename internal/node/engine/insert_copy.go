@@ -16,7 +16,7 @@ import (
 
 // checkCopy takes an INSERT ... SELECT whose query is planned. If that returns the table's own rows to it, from a restored copy or from
 // its rejected inserts, it must not change, double or revive them, unless a setting asks for that.
-// It returns the restored copies, for checkLaterDeletes.
+// It returns the restored copies of that table.
 func (x *execution) checkCopy(statement *sql.Insert) (copies []*schema.Table, _ error) {
 	state, readSettings := x.config.Catalog.GetState(), x.settings
 	target, err := state.Resolve(x.qualify(statement.Table))
@@ -30,8 +30,8 @@ func (x *execution) checkCopy(statement *sql.Insert) (copies []*schema.Table, _ 
 	}
 	for _, name := range x.progress.GetStatistics().TableNames {
 		source, err := state.Resolve(name)
-		if err == nil && source.Restored != nil {
-			x.restoredSources = append(x.restoredSources, source)
+		if err == nil {
+			x.restoredSources = append(x.restoredSources, state.FindTableByUUID(source.UUID).ListRestoredSources()...)
 		}
 		switch {
 		case err != nil: // A view or a dictionary. The tables that it reads have their own elements.
@@ -40,13 +40,14 @@ func (x *execution) checkCopy(statement *sql.Insert) (copies []*schema.Table, _ 
 			err = cmp.Or(x.checkCopiedColumns(source, target), x.checkCopiedViewRows(source, target))
 		case ddl.IsRestoredCopy(source, target):
 			copies = append(copies, source)
-			err = cmp.Or(x.checkCopiedColumns(source, target), x.checkCopiedViewRows(source, target), x.checkCopiedDeletes(source, state.FindTableByUUID(target.UUID)))
+			err = cmp.Or(x.checkCopiedColumns(source, target), x.checkCopiedViewRows(source, target))
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	return copies, nil
+	_, err = x.checkCopiedDeletes(x.restoredSources, target.UUID)
+	return copies, err
 }
 
 // checkCopiedPositions fails if an asterisk can move a column of one of copies into another column of the table of insert, which matches
@@ -122,24 +123,27 @@ func hasAsterisk(query *sql.Select) bool {
 	return slices.ContainsFunc(query.Columns, func(e sql.Expression) bool { _, isAsterisk := e.(*sql.Asterisk); return isAsterisk })
 }
 
-// checkLaterDeletes precedes the commit of an insert that has read copies. A DELETE spares an insert that its shard has not admitted yet,
+// checkLaterDeletes precedes the commit of an insert that has read restoredSources. A DELETE spares an insert that its shard has not admitted yet,
 // so the check is repeated for each version of the table under which that can happen.
-func (x *execution) checkLaterDeletes(ctx context.Context, insert *ingest.Insert, copies []*schema.Table) error {
-	if copies == nil {
+func (x *execution) checkLaterDeletes(ctx context.Context, insert *ingest.Insert) error {
+	target := insert.Table()
+	// A restored table under its original name is the one in use, and inserts into other tables read it like any other.
+	if !slices.ContainsFunc(x.restoredSources, func(source *schema.Table) bool {
+		return ddl.IsRestoredCopy(source, target) || source.UUID != target.UUID && !source.Restored.HasSourceName(ddl.GetName(source).String())
+	}) {
 		return nil
 	}
 	if err := x.confirmCatalog(ctx); err != nil {
 		return err
 	}
-	check := func() (err error) {
-		target := x.config.Catalog.GetState().FindTableByUUID(insert.Table().UUID) // The commit fails without it.
-		for index := 0; index < len(copies) && target != nil && err == nil; index++ {
-			err = x.checkCopiedDeletes(copies[index], target)
+	insert.RequireCheckedVersion(func() error {
+		unrecorded, err := x.checkCopiedDeletes(x.restoredSources, target.UUID)
+		if unrecorded != nil {
+			return errcode.New(errcode.TableIsReadOnly, "table %s was truncated during the insert, which has stored nothing; retry it", ddl.GetName(target))
 		}
 		return err
-	}
-	insert.RequireCheckedVersion(check)
-	return check()
+	})
+	return x.recordCopiedSources(ctx, x.restoredSources, target.UUID)
 }
 
 func (x *execution) checkCopiedColumns(source, target *schema.Table) error {
@@ -168,9 +172,27 @@ func (x *execution) checkCopiedViewRows(source, target *schema.Table) error {
 		"set insert_view_mode = 'skip' if the views of the table have them, or 'count' if they do not", target.Rollups[0].ViewName, ddl.GetName(source))
 }
 
-func (x *execution) checkCopiedDeletes(source *schema.Table, target *ddl.Table) error {
-	if x.settings.AllowDeletedRows {
-		return nil
+// checkCopiedDeletes is ddl.State.CheckRestoredSources for this node's catalog, unless the settings allow deleted rows.
+func (x *execution) checkCopiedDeletes(sources []*schema.Table, targetUUID string) (unrecorded []*schema.Table, _ error) {
+	state := x.config.Catalog.GetState()
+	target := state.FindTableByUUID(targetUUID) // The commit fails without it.
+	if x.settings.AllowDeletedRows || target == nil || !target.IsStored() {
+		return nil, nil
 	}
-	return x.config.Catalog.GetState().CheckCopiedRows(source, target, x.config.Host.GetFormatVersion())
+	return state.CheckRestoredSources(sources, target, x.config.Host.GetFormatVersion())
+}
+
+// recordCopiedSources calls checkCopiedDeletes, and records the sources that it returns.
+func (x *execution) recordCopiedSources(ctx context.Context, sources []*schema.Table, targetUUID string) error {
+	unrecorded, err := x.checkCopiedDeletes(sources, targetUUID)
+	if unrecorded == nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, x.getDDLTimeout())
+	defer cancel()
+	err = x.config.Catalog.Execute(ctx, &ddl.RecordCopiedSources{TableUUID: targetUUID, Sources: unrecorded}, "")
+	if errcode.Is(err, errcode.Unfinished) { // That outcome concerns only the record, which can be repeated.
+		return errcode.New(errcode.TableIsReadOnly, "nothing was copied, because the catalog has not confirmed that the table gets rows of the restored table %s", ddl.GetName(unrecorded[0]))
+	}
+	return err
 }

@@ -57,7 +57,7 @@ func (x *execution) replacePartition(ctx context.Context, statement *sql.AlterTa
 	end := &ddl.EndReplacement{TableUUID: tables[index].UUID, ID: begin.ID}
 	pending := *tables[index].Replacements.FindPending(begin.ID)
 	if source := state.FindTableByUUID(pending.SourceUUID); err == nil && source != nil { // A later DELETE interrupts the replacement.
-		err = x.checkCopiedDeletes(source.Definition, state.FindTableByUUID(end.TableUUID))
+		err = x.recordCopiedSources(ctx, source.ListRestoredSources(), end.TableUUID)
 	}
 	if err == nil {
 		err = x.copyShards(copyContext, tables[index], pending)

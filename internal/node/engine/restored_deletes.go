@@ -79,7 +79,7 @@ func (x *execution) alterRestoredDeletes(ctx context.Context, statement *sql.Alt
 }
 
 func (x *execution) repeatDelete(ctx context.Context, statement *sql.AlterTable, table *schema.Table, d backup.RecordedDelete) error {
-	planned := &ddl.DeleteRows{Options: statement.Options, Table: ddl.GetName(table), Definition: table, Delete: schema.Delete{PartitionID: d.PartitionID, UnixTime: time.Now().Unix()}}
+	planned := &ddl.DeleteRows{Options: statement.Options, Table: ddl.GetName(table), Definition: table, Delete: schema.Delete{PartitionID: d.PartitionID, UnixTime: time.Now().Unix(), IsRepeated: true}}
 	for _, read := range d.Columns {
 		if present := table.FindColumnByID(read.ID); !present.Type.Equal(read.Type) { // A hash or an overflow depends on the type.
 			return errcode.New(errcode.BadArguments, "the DELETE of %s UTC has read column %q as %s, which now is %s; change the column, "+

@@ -22,7 +22,7 @@ import (
 
 const (
 	// stagingPrefix, the name of the node and a dot begin the name of a table that a RESTORE is filling. It is in the default database.
-	stagingPrefix = "_tmp_restore_"
+	stagingPrefix = ddl.RestorePrefix
 	// maximumOperationsPerEntry keeps the placements of streams within the size of a catalog entry.
 	maximumOperationsPerEntry = 2000
 	stagingCheckInterval      = 2 * time.Second

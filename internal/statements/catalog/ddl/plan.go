@@ -98,6 +98,8 @@ func Plan(state *State, request Request) (Entry, error) {
 		err = p.forgetBackupDestination(statement)
 	case *SetRestoredDeleteState:
 		err = p.setRestoredDeleteState(statement)
+	case *RecordCopiedSources:
+		err = p.recordCopiedSources(statement)
 	case *StageRestore:
 		err = p.stageRestore(statement)
 	case *PlaceStreams:

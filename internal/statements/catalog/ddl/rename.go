@@ -14,6 +14,9 @@ import (
 // CreationPrefix begins the name of a table that CREATE TABLE ... AS SELECT is filling.
 const CreationPrefix = "_tmp_create_"
 
+// RestorePrefix begins the name of a table that RESTORE is filling.
+const RestorePrefix = "_tmp_restore_"
+
 // PublishTable gives a table that CREATE TABLE ... AS SELECT has filled under StagingName the name of that statement.
 type PublishTable struct {
 	*sql.CreateTable
@@ -53,8 +56,8 @@ func (p *planner) publishTable(statement *PublishTable) error {
 		return err
 	}
 	for _, source := range statement.RestoredSources {
-		if replaced := p.findReplacedTable(source, name); replaced != nil {
-			if err := p.state.CheckCopiedRows(source, replaced, p.FormatVersion.Get()); err != nil {
+		if replaced := p.state.findReplacedTable(source, name); replaced != nil {
+			if err := p.state.checkSourceRows(source, replaced, p.FormatVersion.Get()); err != nil {
 				return err
 			}
 		}
@@ -62,8 +65,12 @@ func (p *planner) publishTable(statement *PublishTable) error {
 	if p.replaced == nil {
 		p.recordRenameTime()
 	}
-	definition := p.changeTable(staged.UUID).Definition
+	published := p.changeTable(staged.UUID)
+	definition := published.Definition
 	definition.Name = name.Name
+	if err := p.settleCopiedSources(published); err != nil {
+		return err
+	}
 	p.describeEffect("RENAME TABLE %s TO %s", statement.StagingName, name)
 	return p.bindDistributedTables(definition)
 }
@@ -104,7 +111,7 @@ func (p *planner) renameTables(statement *sql.Rename, allowsDeletedRows bool) er
 			if err := p.renameTable(table, name); err != nil {
 				return err
 			}
-			if err := p.checkReplacedTable(table.Definition, name); err != nil && !allowsDeletedRows {
+			if err := cmp.Or(p.checkReplacedTable(table, name), p.settleCopiedSources(p.changeTable(table.Definition.UUID))); err != nil && !allowsDeletedRows {
 				return err
 			}
 		}

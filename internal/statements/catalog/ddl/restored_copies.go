@@ -21,9 +21,9 @@ func IsRestoredCopy(source, target *schema.Table) bool {
 	return source.UUID != target.UUID && source.Restored != nil && source.GetLineageUUID() == target.GetLineageUUID()
 }
 
-// CheckCopiedRows fails if source is a restored copy of target, and can have rows that target has deleted. A copy of those rows does not
+// checkCopiedRows fails if source is a restored copy of target, and can have rows that target has deleted. A copy of those rows does not
 // take the suspended deletes of source with it.
-func (s *State) CheckCopiedRows(source *schema.Table, target *Table, formatVersion clusterformat.Version) error {
+func (s *State) checkCopiedRows(source *schema.Table, target *Table, formatVersion clusterformat.Version) error {
 	if IsRestoredCopy(source, target.Definition) && source.HasSuspendedDeletes() {
 		return errcode.New(errcode.BadArguments, "the restored table %s can have deleted rows, because its restored deletes are suspended; "+
 			"run ALTER TABLE %[1]s REPEAT RESTORED DELETES, or FORGET RESTORED DELETES if such rows should stay", GetName(source))
@@ -111,12 +111,12 @@ func (s *State) findLastTableWithName(lineageUUID string, name sql.TableName) *T
 
 // findReplacedTable returns the table whose deletes count if table or its rows get name, or nil. That is the last of the lineage with name,
 // if table descends from it through backups, or name is in one of those backups.
-func (p *planner) findReplacedTable(table *schema.Table, name sql.TableName) *Table {
+func (s *State) findReplacedTable(table *schema.Table, name sql.TableName) *Table {
 	restored := table.Restored
 	if restored == nil {
 		return nil
 	}
-	replaced := p.state.findLastTableWithName(restored.LineageUUID, name)
+	replaced := s.findLastTableWithName(restored.LineageUUID, name)
 	if replaced == nil {
 		return nil
 	}
@@ -131,10 +131,13 @@ func (p *planner) findReplacedTable(table *schema.Table, name sql.TableName) *Ta
 	return replaced
 }
 
-// checkReplacedTable precedes the rename of table to name. It fails if table can have rows that the result of findReplacedTable has deleted.
-func (p *planner) checkReplacedTable(table *schema.Table, name sql.TableName) error {
-	if replaced := p.findReplacedTable(table, name); replaced != nil {
-		return p.state.checkAppliedDeletes(table, replaced, p.FormatVersion.Get())
+// checkReplacedTable precedes the rename of table to name. It fails if table can have rows that the last of its lineage with name has deleted.
+func (p *planner) checkReplacedTable(table *Table, name sql.TableName) error {
+	if table.Definition.Restored == nil {
+		return p.checkReturningOriginal(table, name)
+	}
+	if replaced := p.state.findReplacedTable(table.Definition, name); replaced != nil {
+		return p.state.checkAppliedDeletes(table.Definition, replaced, p.FormatVersion.Get())
 	}
 	return nil
 }
@@ -142,7 +145,7 @@ func (p *planner) checkReplacedTable(table *schema.Table, name sql.TableName) er
 // checkRestoredName is checkReplacedTable for the name that a RESTORE gives table. The restore itself applies the deletes of the backed-up
 // table and those under the name in the backup, so only the earlier sources remain.
 func (p *planner) checkRestoredName(table *schema.Table) error {
-	replaced := p.findReplacedTable(table, GetName(table))
+	replaced := p.state.findReplacedTable(table, GetName(table))
 	if replaced == nil || replaced.Definition.UUID == table.Restored.SourceUUID || table.Restored.SourceName == GetName(table).String() {
 		return nil
 	}

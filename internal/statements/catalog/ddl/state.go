@@ -73,6 +73,9 @@ type Table struct {
 	BackupDestinations []string `json:"backup_destinations,omitempty"`
 	// BackupDestinationIDs has, by name, the ID that a destination must show before a write. It needs cluster format version 5.
 	BackupDestinationIDs map[string]string `json:"backup_destination_ids,omitempty"`
+	// CopiedSources has the restored copies of other tables from which the table has got rows since its last TRUNCATE, each with only its
+	// identity and its Restored at that time. It needs cluster format version 5.
+	CopiedSources []*schema.Table `json:"copied_sources,omitempty"`
 }
 
 // IsStored reports whether the table has rows of its own.
