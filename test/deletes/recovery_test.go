@@ -122,6 +122,28 @@ func TestOldDiskReturnsNoErasedRow(t *testing.T) {
 	f.expectUsers("[1,2]")
 }
 
+// The old files precede an erased condition, so they go to salvage. The table has their insert, detached, so they need no operator.
+func TestOldDiskHoldsNoFileOfDetachedPartition(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"DROP PARTITION 2", "DETACH PARTITION 2"} {
+		t.Run(command, func(t *testing.T) {
+			t.Parallel()
+			f := startFixtureWithUsers(t)
+			restoreDisk := f.copyDisk(f.Nodes[1])
+			f.erase(1, 2)
+			f.waitForNoTrace(formatEmail(1))
+			f.run("ALTER TABLE events DETACH PARTITION 1", "ALTER TABLE events "+command)
+			restoreDisk()
+			f.startNodes(f.Nodes[1])
+			f.node = f.Nodes[1]
+			f.run("SYSTEM SYNC REPLICA events")
+			f.waitForCommand("status", 0, "HEALTHY")
+			f.run("ALTER TABLE events ATTACH PARTITION 1")
+			f.Nodes[1].WaitForResult(t, selectUsers+" SETTINGS read_scope = 'replica'", "[2]")
+		})
+	}
+}
+
 func TestBackupReturnsNoErasedRow(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 1)

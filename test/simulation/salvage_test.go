@@ -202,7 +202,7 @@ func (r *salvageRun) replayBatches(batches []replay.Batch, finish func()) {
 					candidate := batch.GetCandidate(index, manifest.Verdict{Kind: manifest.RefusedRange, Range: result.Range})
 					r.holdFiles(batch.Sources[index], replay.ClassifyInsert(candidate, r.history).Reason)
 				}
-			} else if decision := replay.ClassifyInsert(batch.GetSavedCandidate(index, result.DetachedPartition), r.history); decision.Action == replay.Hold {
+			} else if decision := replay.ClassifyInsert(batch.GetSavedCandidate(index, result.DetachedPartition, result.OtherDetachedPartitions), r.history); decision.Action == replay.Hold {
 				r.holdFiles(batch.Sources[index], decision.Reason)
 			}
 			for _, source := range batch.Sources[index] {

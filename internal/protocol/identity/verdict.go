@@ -41,6 +41,9 @@ func DecideAt(state *manifest.Manifest, nowSeconds uint64, block manifest.Block,
 		for _, id := range write.Partitions {
 			existing = append(existing, write.GetRange(id))
 			if partition := state.Partitions[id]; partition != nil && write.Position.Index <= partition.DetachedThrough {
+				if verdict.DetachedPartition != "" {
+					verdict.OtherDetachedPartitions = append(verdict.OtherDetachedPartitions, verdict.DetachedPartition)
+				}
 				verdict.DetachedPartition = id
 			}
 		}

@@ -21,15 +21,16 @@ type Selection struct {
 	ReservedIndex uint64
 
 	// These are from the reservation and its verdict.
-	DetachedPartition   string
-	ExpiredPartitions   []string
-	HasMovedExpiredRows bool
-	CountedPartitions   []string
-	MayBeCounted        bool
-	MayBeForgotten      bool
-	ForgottenPartitions []string
-	IsFenceInWindow     bool
-	SalvageLookupTicket manifest.Ticket
+	DetachedPartition       string
+	OtherDetachedPartitions []string
+	ExpiredPartitions       []string
+	HasMovedExpiredRows     bool
+	CountedPartitions       []string
+	MayBeCounted            bool
+	MayBeForgotten          bool
+	ForgottenPartitions     []string
+	IsFenceInWindow         bool
+	SalvageLookupTicket     manifest.Ticket
 	// MayBeWritten says that the outcome of an earlier commit with the block is unknown.
 	MayBeWritten bool
 }
@@ -59,8 +60,9 @@ const (
 type Result struct {
 	Kind ResultKind
 	// DetachedPartition, if not empty, has rows of the block that reads do not see.
-	DetachedPartition string
-	Range             manifest.RangeRefusal
+	DetachedPartition       string
+	OtherDetachedPartitions []string // See manifest.Verdict.
+	Range                   manifest.RangeRefusal
 	// MayBeWritten accompanies a refusal of a range that does not settle an earlier commit whose outcome is unknown.
 	MayBeWritten bool
 	HasLostRows  bool // See manifest.Verdict.
@@ -112,7 +114,7 @@ func (i *Insertion) Select(grant replication.Reply) (selections []Selection) {
 				MayBeWritten: i.mayBeWritten[offset], OriginID: verdict.OriginID, ClockSeconds: grant.ClockSeconds, ReservedIndex: grant.ReservedIndex,
 				HasMovedExpiredRows: verdict.HasMovedExpiredRows, SalvageLookupTicket: grant.SalvageLookupTicket,
 				CountedPartitions: verdict.CountedPartitions, MayBeCounted: verdict.MayBeCounted,
-				MayBeForgotten: verdict.MayBeForgotten, ForgottenPartitions: verdict.ForgottenPartitions,
+				MayBeForgotten: verdict.MayBeForgotten, ForgottenPartitions: verdict.ForgottenPartitions, OtherDetachedPartitions: verdict.OtherDetachedPartitions,
 			})
 		}
 	}
@@ -150,7 +152,7 @@ func (i *Insertion) CreateCommit(grant replication.Reply, parts []Part) *replica
 		block := i.reserve.Blocks[offset]
 		block.Generation = verdict.Generation
 		block.Keys.OriginID = verdict.OriginID
-		i.results[offset] = Result{DetachedPartition: verdict.DetachedPartition}
+		i.results[offset] = Result{DetachedPartition: verdict.DetachedPartition, OtherDetachedPartitions: verdict.OtherDetachedPartitions}
 		i.isWritten[offset] = partIndexes[offset] != nil || verdict.Kind == manifest.NewBlock && isWithoutRows(block)
 		switch {
 		case i.isWritten[offset]:

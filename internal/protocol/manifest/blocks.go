@@ -246,6 +246,8 @@ type Verdict struct {
 	Generation      uint32      `cbor:"3,keyasint,omitempty"` // Under which new rows are written.
 	// DetachedPartition, if not empty, has existing rows of the insert that reads do not see.
 	DetachedPartition string `cbor:"4,keyasint,omitempty"`
+	// OtherDetachedPartitions have such rows too. A leader of 81409328 omits them.
+	OtherDetachedPartitions []string `cbor:"124,keyasint,omitempty"`
 	// ExpiredPartitions are those absent partitions whose rows the TTL has dropped, sorted.
 	ExpiredPartitions []string `cbor:"5,keyasint,omitempty"`
 	OriginID          uint64   `cbor:"9,keyasint,omitempty"` // With which new rows are written.
@@ -271,6 +273,7 @@ type Verdict struct {
 // Equal reports whether both verdicts ask for the same writes.
 func (v Verdict) Equal(other Verdict) bool {
 	return v.Kind == other.Kind && v.Generation == other.Generation && v.OriginID == other.OriginID && v.DetachedPartition == other.DetachedPartition &&
+		slices.Equal(v.OtherDetachedPartitions, other.OtherDetachedPartitions) &&
 		slices.Equal(v.SavedPartitions, other.SavedPartitions) && slices.Equal(v.ExpiredPartitions, other.ExpiredPartitions) &&
 		v.HasMovedExpiredRows == other.HasMovedExpiredRows && v.Range == other.Range && v.HasOtherSeed == other.HasOtherSeed &&
 		slices.Equal(v.CountedPartitions, other.CountedPartitions) && v.MayBeCounted == other.MayBeCounted && v.HasLostRows == other.HasLostRows

@@ -78,6 +78,7 @@ func (b *Batch) GetSelectedCandidate(selection insertion.Selection) Candidate {
 	verdict := manifest.Verdict{
 		Kind: manifest.NewBlock, SavedPartitions: selection.SavedPartitions, ExpiredPartitions: selection.ExpiredPartitions,
 		CountedPartitions: selection.CountedPartitions, MayBeCounted: selection.MayBeCounted,
+		DetachedPartition: selection.DetachedPartition, OtherDetachedPartitions: selection.OtherDetachedPartitions,
 	}
 	if len(selection.SavedPartitions) > 0 {
 		verdict.Kind = manifest.PartialBlock
@@ -85,9 +86,9 @@ func (b *Batch) GetSelectedCandidate(selection insertion.Selection) Candidate {
 	return b.GetCandidate(selection.Block, verdict)
 }
 
-// GetSavedCandidate is GetCandidate for an insert that the group has after a commit. See manifest.Verdict for detachedPartition.
-func (b *Batch) GetSavedCandidate(index int, detachedPartition string) Candidate {
-	return b.GetCandidate(index, manifest.Verdict{Kind: manifest.DuplicateBlock, DetachedPartition: detachedPartition})
+// GetSavedCandidate is GetCandidate for an insert that the group has after a commit. See manifest.Verdict for the partitions.
+func (b *Batch) GetSavedCandidate(index int, detachedPartition string, otherDetachedPartitions []string) Candidate {
+	return b.GetCandidate(index, manifest.Verdict{Kind: manifest.DuplicateBlock, DetachedPartition: detachedPartition, OtherDetachedPartitions: otherDetachedPartitions})
 }
 
 // History is what the catalog and the operator have said about the table.
@@ -140,7 +141,8 @@ func ClassifyInsert(candidate Candidate, history History) Decision {
 	absent := history.listUnsettledShares(candidate)
 	// The group can have such a share as a visible retry, which a drop would remove although it spares the share.
 	mayBeVisible := func(share Share) bool {
-		return history.isDetached(share) && share.File.Partition != candidate.Verdict.DetachedPartition
+		id := share.File.Partition
+		return history.isDetached(share) && id != candidate.Verdict.DetachedPartition && !slices.Contains(candidate.Verdict.OtherDetachedPartitions, id)
 	}
 	switch kind := candidate.Verdict.Kind; {
 	case !slices.ContainsFunc(candidate.Shares, func(share Share) bool { return !history.isSettled(share, candidate.Verdict) }):

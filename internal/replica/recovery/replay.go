@@ -216,7 +216,7 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 		case outcome.Err != nil && !errors.Is(outcome.Err, shard.ErrDetached):
 			return outcome.Err
 		case r.observeSaved != nil:
-			r.observeSaved(batch.GetSavedCandidate(index, outcome.DetachedPartition))
+			r.observeSaved(batch.GetSavedCandidate(index, outcome.DetachedPartition, outcome.OtherDetachedPartitions))
 		}
 	}
 	if equalIndexes == nil {

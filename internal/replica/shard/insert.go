@@ -74,8 +74,9 @@ type InsertRequest struct {
 type Outcome struct {
 	Duplicate bool
 	Err       error
-	// DetachedPartition is set with ErrDetached.
-	DetachedPartition string
+	// DetachedPartition is set with ErrDetached. See manifest.Verdict.
+	DetachedPartition       string
+	OtherDetachedPartitions []string
 }
 
 // The errors of a block that a commit has answered.
@@ -143,7 +144,7 @@ func getOutcome(result insertion.Result) Outcome {
 		return Outcome{Err: errcode.New(errcode.TooManySimultaneousQueries, "a concurrent insert uses the same deduplication token")}
 	case result.DetachedPartition != "":
 		return Outcome{Err: errcode.New(errcode.BadArguments, "%w: run ATTACH PARTITION ID '%s', or use a new insert_deduplication_token to store them again",
-			ErrDetached, manifest.GetTargetPartition(result.DetachedPartition)), DetachedPartition: result.DetachedPartition}
+			ErrDetached, manifest.GetTargetPartition(result.DetachedPartition)), DetachedPartition: result.DetachedPartition, OtherDetachedPartitions: result.OtherDetachedPartitions}
 	}
 	return Outcome{Duplicate: result.Kind == insertion.Duplicate}
 }
