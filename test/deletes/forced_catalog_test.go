@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
@@ -73,7 +74,14 @@ func TestReinstatedDeletesSpareRowsThatLackTheirColumn(t *testing.T) {
 }
 
 // WRONG-450. The delete has finished, so its condition is erased, and nothing can judge the merged parts.
+// The replay must skip an insert that a replica has without the deleted rows. If none has, it returns them once, as docs/deletes.md says.
 func TestReinstatedFinishedDeleteHoldsMergedParts(t *testing.T) {
+	t.Parallel()
+	t.Run("a replica has the insert", func(t *testing.T) { checkReinstatedFinishedDelete(t, true) })
+	t.Run("all replicas have the merged parts", func(t *testing.T) { checkReinstatedFinishedDelete(t, false) })
+}
+
+func checkReinstatedFinishedDelete(t *testing.T, holderKeepsInsert bool) {
 	t.Parallel()
 	f := startFixtureWithUsers(t)
 	holder, erased, survivor := f.Nodes[0], f.Nodes[1], f.Nodes[2]
@@ -86,7 +94,13 @@ func TestReinstatedFinishedDeleteHoldsMergedParts(t *testing.T) {
 	for _, node := range []*clustertest.Node{erased, survivor} { // An unmerged part of the second insert would need no replay.
 		node.WaitForResult(t, "SELECT count() FROM system.parts WHERE table = 'events' AND active", "3")
 	}
-	f.startNodes(holder)
+	restoreHolder := f.copyDisk(holder)
+	clustertest.WaitUntil(t, "holder replaces its parts with the merged ones", func() error {
+		if actual, expected := listPartFiles(t, holder), listPartFiles(t, survivor); !slices.Equal(actual, expected) {
+			return fmt.Errorf("parts %v, expected %v", actual, expected)
+		}
+		return nil
+	})
 	f.waitForCommand("restore --dry-run --abandon-ddl --keep-catalog "+holder.Name, 2, "repeat that DELETE")
 	f.waitForCommand("restore --abandon-ddl --keep-catalog "+holder.Name, 3, "--void-missing")
 	for _, node := range f.Nodes {
@@ -94,14 +108,37 @@ func TestReinstatedFinishedDeleteHoldsMergedParts(t *testing.T) {
 			t.Errorf("node %s returned %s, expected a refusal", node.Name, result.Text())
 		}
 	}
+	if holderKeepsInsert {
+		clustertest.WaitUntil(t, "no peer has the merged parts for another fetch", func() error {
+			if names := slices.Concat(listPartFiles(t, erased), listPartFiles(t, survivor)); len(names) != 2 {
+				return fmt.Errorf("parts %v, expected only that of day 3 on each", names)
+			}
+			return nil
+		})
+		restoreHolder()
+		f.startNodes(holder)
+	}
 	f.waitForCommand("restore --void-missing", 0, "")
 	f.waitForCommand("salvage list", 2, "DELETE whose condition has been erased")
 	f.waitForCommand("salvage replay --all", 0, "")
-	// The replay returns the deleted rows if holder has fetched the merged parts before the second command, so the runbook repeats the delete.
-	f.run("DELETE FROM events WHERE user_id = 1 AND day < 3")
-	f.node.WaitForResult(t, "SELECT arraySort(groupArray((day, user_id))) FROM events", "[(1,2),(1,3),(2,2),(2,3),(3,1)]")
+	const selectRows = "SELECT arraySort(groupArray((day, user_id))) FROM events"
+	if !holderKeepsInsert {
+		f.node.WaitForResult(t, selectRows, "[(1,1),(1,2),(1,3),(2,1),(2,2),(2,3),(3,1)]")
+		f.run("DELETE FROM events WHERE user_id = 1 AND day < 3")
+	}
 	f.node.WaitForResult(t, "SELECT min(is_done) FROM system.mutations", "1")
 	f.waitForCommand("status", 0, "HEALTHY")
+	f.expectResult(selectRows+" SETTINGS select_sequential_consistency = 1", "[(1,2),(1,3),(2,2),(2,3),(3,1)]")
+}
+
+// listPartFiles returns the sorted names of the part files of node.
+func listPartFiles(t *testing.T, node *clustertest.Node) []string {
+	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "tables", "*", "parts", "*.part"))
+	require.NoError(t, err)
+	for index, path := range paths {
+		paths[index] = filepath.Base(path)
+	}
+	return paths
 }
 
 // The nodes have the kept catalog already, as after a command that was interrupted before its forced entry. It is correct that

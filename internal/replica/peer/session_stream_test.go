@@ -40,6 +40,44 @@ func TestCanceledStreamsKeepTheConnection(t *testing.T) {
 	listener.requireAcceptedCount(t, 2) // The first is that of ControlClass.
 }
 
+// The fragments of a flood share one connection, and the staging of an insert waits neither for that connection nor for their end.
+func TestFloodOfQueryStreamsUsesOneConnectionAndDelaysNoInsert(t *testing.T) {
+	const streamCount = 4 * maxIdlePerNode
+	server, client, listener := startFreezableNode(t)
+	client.config.ConnectTimeout = time.Minute
+	ready := make(chan struct{})
+	close(ready)
+	handleDrain(server, ready)
+	var handlerCount atomic.Int32
+	waitMethod.Handle(server, func(ctx context.Context, _ *struct{}, _ *Stream) error {
+		handlerCount.Add(1)
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	sendInsert := func() {
+		stream, err := drainMethod.Open(t.Context(), client, "s1r1", new(0))
+		require.NoError(t, err)
+		require.NoError(t, sendToDrain(stream, make([]byte, 1<<20)))
+	}
+	listener.frozenCount.Store(2) // The first connection is that of ControlClass.
+	var callers errgroup.Group
+	for range streamCount {
+		callers.Go(func() error {
+			_, err := waitMethod.Open(t.Context(), client, "s1r1", nil) // The end of the test closes the stream.
+			return err
+		})
+	}
+	waitUntil(t, "the connection of the queries", func() bool { return listener.acceptedCount.Load() >= 2 })
+	if sendInsert(); handlerCount.Load() != 0 {
+		t.Fatalf("%d query streams have passed their frozen connection, expected 0", handlerCount.Load())
+	}
+	listener.resume()
+	require.NoError(t, callers.Wait())
+	waitUntil(t, "the start of all handlers", func() bool { return handlerCount.Load() == streamCount })
+	sendInsert()
+	listener.requireAcceptedCount(t, 3)
+}
+
 // drainMethod reads its input once the test has closed the channel with the index of the request.
 var drainMethod = NewStreamMethod[int]("drain")
 
