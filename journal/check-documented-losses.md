@@ -19,7 +19,7 @@ Batches of clickhouse-go with tokens were never refused. Their median was 5 to 6
 
 **Changed tests.** None hides a failure, but the new inserts of the test of WRONG-209 have other IDs, and the test of the crash waits until the counts are shared. So they miss the first and third find.
 `TestReinstatedFinishedDeleteHoldsMergedParts` now repeats the `DELETE` before its only check of the replayed rows, so it accepts deleted rows that return, or are doubled, in every schedule.
-It could first require one of the two exact results, or prevent the fetch that decides between them.
+It could first require one of the two exact results, or prevent the fetch that decides between them. It has since been changed to force each of the two.
 
 **Not tried.** WRONG-98 has only a reading and a run of its test. 71ffe108 and ed0f27d4 were read in part. For abe037fd, f89ebd4a and the duties of ba559e19, six earlier reproductions were repeated, and pass.
 The memory of archives, and the delay of shared batches between zones, were not measured.

@@ -10,7 +10,7 @@ The merged files kept the rows, and the command only named the delete.
 **Fix.** A node that gives up its copy of the catalog reports the first finished `DELETE` of each table that this copy lacked. The forced entry *reopens* the deletes from that one on: they are unfinished and reissued.
 A file of the kept history needs only a new name. One of an abandoned generation with an earlier insert gets the condition, if a backup has kept it, and otherwise goes to salvage like any file that precedes an erased condition.
 Reads are refused until the operator voids the missing rows and replays the file. If a replica still has an insert without the deleted rows, the replay skips it. Otherwise it returns them, and the operator repeats the `DELETE`, as the commands say.
-The test first expected the former, which depends on whether that replica has fetched the merged parts in time. It now repeats the `DELETE`.
+Which one happens depends on whether that replica has fetched the merged parts in time. The test forces each case, and requires its exact rows before any further `DELETE`.
 
 | Rejected | Because |
 | --- | --- |
