@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -164,8 +165,8 @@ func (r *replyFilter) Write(data []byte) (int, error) {
 	return r.Conn.Write(data)
 }
 
-// startProxy forwards connections to target, and drops what target sends while isDropping is set.
-func startProxy(t *testing.T, target string, isDropping *atomic.Bool) (address string) {
+// startProxy forwards connections to target. copyReplies passes on what target sends, until an error.
+func startProxy(t *testing.T, target string, copyReplies func(downstream, upstream net.Conn)) (address string) {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -180,7 +181,7 @@ func startProxy(t *testing.T, target string, isDropping *atomic.Bool) (address s
 			defer upstream.Close()
 			_, _ = io.Copy(upstream, downstream)
 		}()
-		_, _ = io.Copy(&replyFilter{Conn: downstream, isDropping: isDropping}, upstream)
+		copyReplies(downstream, upstream)
 	}
 	go func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
@@ -190,6 +191,58 @@ func startProxy(t *testing.T, target string, isDropping *atomic.Bool) (address s
 	return listener.Addr().String()
 }
 
+// routeRegistryThroughProxy restarts the nodes with a cluster file whose only etcd endpoint is a proxy. See startProxy.
+func (f *fixture) routeRegistryThroughProxy(copyReplies func(downstream, upstream net.Conn)) {
+	f.t.Helper()
+	proxyAddress := startProxy(f.t, strings.TrimPrefix(f.Coordinators[0].Endpoint, "http://"), copyReplies)
+	proxiedPath := f.writeConfig(func(changed *config.Config) {
+		changed.Coordinators, changed.EtcdEndpoints = nil, []string{proxyAddress}
+	})
+	killNodes(f.Nodes...)
+	for _, node := range f.Nodes {
+		node.Command[slices.Index(node.Command, f.ConfigPath)] = proxiedPath
+	}
+	f.startNodes(f.Nodes...)
+}
+
+// copyWithDelay adds the present value of delay, in nanoseconds, to the latency of each byte, and does not limit the rate.
+func copyWithDelay(destination, source net.Conn, delay *atomic.Int64) {
+	previousWrite := make(chan struct{})
+	close(previousWrite)
+	for {
+		buffer := make([]byte, 32<<10)
+		count, err := source.Read(buffer)
+		if err != nil {
+			return
+		}
+		previous, written := previousWrite, make(chan struct{})
+		time.AfterFunc(time.Duration(delay.Load()), func() {
+			defer close(written)
+			<-previous
+			_, _ = destination.Write(buffer[:count]) // The end of destination also closes source.
+		})
+		previousWrite = written
+	}
+}
+
+// HANG-941. A read of the catalog's key takes at least three calls, and so over 2 s.
+func TestDDLSucceedsWithSlowRegistry(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	var delay atomic.Int64
+	f.routeRegistryThroughProxy(func(downstream, upstream net.Conn) { copyWithDelay(downstream, upstream, &delay) })
+	f.insertBatches(f.Nodes[0], 1)
+	delay.Store(int64(700 * time.Millisecond))
+	clustertest.WaitUntil(t, "a column is added", func() error {
+		_, err := f.Nodes[0].Execute(t, client.Request{Query: "ALTER TABLE " + table + " ADD COLUMN IF NOT EXISTS added UInt8 DEFAULT 7"})
+		return err
+	})
+	delay.Store(0)
+	if actual := f.query(f.Nodes[1], "SELECT DISTINCT added FROM "+table); actual != "7" {
+		t.Errorf("the added column has the values %q, expected 7", actual)
+	}
+}
+
 func TestLostAppendReplyLeavesOneCopyThatSurvivesDiskLoss(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"leader continues", "leader restarts"} {
@@ -197,15 +250,9 @@ func TestLostAppendReplyLeavesOneCopyThatSurvivesDiskLoss(t *testing.T) {
 			t.Parallel()
 			f := startFixture(t, localcluster.Options{})
 			var isDropping atomic.Bool
-			proxyAddress := startProxy(t, strings.TrimPrefix(f.Coordinators[0].Endpoint, "http://"), &isDropping)
-			proxiedPath := f.writeConfig(func(changed *config.Config) {
-				changed.Coordinators, changed.EtcdEndpoints = nil, []string{proxyAddress}
+			f.routeRegistryThroughProxy(func(downstream, upstream net.Conn) {
+				_, _ = io.Copy(&replyFilter{Conn: downstream, isDropping: &isDropping}, upstream)
 			})
-			killNodes(f.Nodes...)
-			for _, node := range f.Nodes {
-				node.Command[slices.Index(node.Command, f.ConfigPath)] = proxiedPath
-			}
-			f.startNodes(f.Nodes...)
 			f.stopMerges()
 			f.verifyReplicas()
 			nodes := f.listByRole()

@@ -58,6 +58,7 @@ type Groups interface {
 type Registry interface {
 	ReadWitness(ctx context.Context, clusterID string) (registry.StampedValue, error)
 	ReplaceWitness(ctx context.Context, clusterID string, previous registry.StampedValue, value []byte) (isReplaced bool, err error)
+	GetRecentLatency() time.Duration // Of one call, or 0 if none has succeeded lately.
 	ListTables(ctx context.Context) (tableUUIDs []string, err error)
 	DeleteTable(ctx context.Context, tableUUID string) error
 }

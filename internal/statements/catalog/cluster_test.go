@@ -173,6 +173,7 @@ func (c *testCluster) ReplaceWitness(_ context.Context, _ string, previous regis
 	return isReplaced, nil
 }
 
+func (*testCluster) GetRecentLatency() time.Duration              { return 0 }
 func (*testCluster) ListTables(context.Context) ([]string, error) { return nil, nil }
 func (*testCluster) DeleteTable(context.Context, string) error    { return nil }
 

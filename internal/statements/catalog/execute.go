@@ -193,7 +193,7 @@ func (t *transaction) run(ctx context.Context) (isProposed bool, err error) {
 func (t *transaction) runInSlot(ctx context.Context) (isPreempted bool, _ error) {
 	for progressTime := time.Now(); ; {
 		earlier := t.current.Load()
-		retryContext, cancel := context.WithTimeout(ctx, unavailableTimeout)
+		retryContext, cancel := context.WithTimeout(ctx, unavailableTimeout+t.getWitnessDelay())
 		err := t.retry(retryContext, 200*time.Millisecond, func(ctx context.Context) (err error) {
 			isPreempted, err = t.attemptInOrder(ctx)
 			return err

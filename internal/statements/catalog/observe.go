@@ -15,6 +15,9 @@ import (
 const (
 	// reportTimeout bounds the request for a report, and the read of the witness.
 	reportTimeout = 2 * time.Second
+	// witnessLatencyFactor is twice the number of successive calls in an access to the witness: one for the key, and two each for the
+	// running and the next check of the lineage. An insert needs one call, so a fixed timeout would stop DDL long before inserts.
+	witnessLatencyFactor = 10
 	// stragglerTimeout is how long a fan-out that has enough replies waits for the others.
 	stragglerTimeout = 20 * time.Millisecond
 )
@@ -202,7 +205,12 @@ func (c *Catalog) MayBeBehindWitness(ctx context.Context) bool {
 }
 
 func (c *Catalog) readWitness(ctx context.Context) consensus.Witness {
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout+c.getWitnessDelay())
 	defer cancel()
 	return consensus.DecodeWitness(c.config.Registry.ReadWitness(ctx, c.config.Topology.ClusterID))
+}
+
+// getWitnessDelay returns the time that an access to the witness adds to its timeout. It is 0 while etcd does not answer.
+func (c *Catalog) getWitnessDelay() time.Duration {
+	return witnessLatencyFactor * c.config.Registry.GetRecentLatency()
 }

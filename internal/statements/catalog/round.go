@@ -131,7 +131,7 @@ func (p *proposer) collectVotes(round *consensus.Round) error {
 
 // replaceWitness returns consensus.ErrConflict if it has certainly had no effect.
 func (p *proposer) replaceWitness(value []byte) error {
-	ctx, cancel := context.WithTimeout(p.ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(p.ctx, callTimeout+p.getWitnessDelay())
 	defer cancel()
 	p.transactionCount++
 	isReplaced, err := p.config.Registry.ReplaceWitness(ctx, p.config.Topology.ClusterID, p.observation.Witness.Stored, value)

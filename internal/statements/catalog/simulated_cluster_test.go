@@ -52,6 +52,8 @@ type simulatedCluster struct {
 	lossRate, slowRate float64
 	// extraLatency is added to the limit of every latency, as on nodes that lack CPU time.
 	extraLatency time.Duration
+	// etcdLatency is added to each of the three successive calls with which a node accesses etcd.
+	etcdLatency time.Duration
 	// delayRequest, if set, returns a further latency for a request to another node.
 	delayRequest  func(source, target *simulatedNode, request any) time.Duration
 	afterProposal func(author *simulatedNode) // Runs once, when the witness is next replaced.

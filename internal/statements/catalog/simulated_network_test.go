@@ -191,7 +191,7 @@ func (c *simulatedCluster) copyWitnessBack(snapshot simulatedEtcd) {
 }
 
 func callEtcd[T any](ctx context.Context, p *simulatedProcess, description string, handle func() T) (T, error) {
-	return callRemote(ctx, p, description, 0, func() (result T, err error) {
+	return callRemote(ctx, p, description, 3*p.GetRecentLatency(), func() (result T, err error) {
 		defer p.lock()()
 		if p.node.getSide() != 0 && time.Now().After(p.node.reachesEtcdUntil) || time.Now().Before(p.etcd.downUntil) || time.Now().Before(p.node.lacksEtcdUntil) {
 			return result, errUnreachable
@@ -213,6 +213,11 @@ func (p *simulatedProcess) ReplaceWitness(ctx context.Context, _ string, previou
 		}
 		return isReplaced
 	})
+}
+
+func (p *simulatedProcess) GetRecentLatency() time.Duration {
+	defer p.lock()()
+	return p.etcdLatency
 }
 
 func (p *simulatedProcess) ListTables(ctx context.Context) ([]string, error) {
