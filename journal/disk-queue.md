@@ -53,3 +53,4 @@ The differences are within the noise.
 
 `TestNoDiskCallHoldsMutexOfReplica` checks the stack of every call. `TestReplicaWithStalledCallAnswersStatusAndHandsOver` stalls eleven kinds of call in turn.
 `TestLeaderWithStalledBlockIDReadHandsOver` and `TestReplicaWithStalledRenameRefusesReadsAndReportsIt` cover lookups and reads.
+`TestExpectedFailureLookupWithoutPrefetchWaitsForStalledDisk` shows the wait that remains, in the journal alone.

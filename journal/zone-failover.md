@@ -93,6 +93,7 @@ an ensemble without two members is as slow as its slowest. The logs of the 120 m
 
 If the cores are saturated before the return, as with two cores or beside other work, inserts can still stall for 7 s. The return of the coordinators alone, or of the nodes alone, starts that. etcd's commits then take
 1 to 3 s, leaders refuse inserts after 2 s, and waiting inserts add load: each asks the other replicas who leads. The profile is flat.
+No test shows it, because the trigger is a lack of CPU time. A proxy that suddenly delays etcd by 1.5 to 2.5 s also fails the next insert, but later ones can succeed, so it gives no fixed result.
 
 ## Wrong guesses
 

@@ -18,6 +18,10 @@ each of the second kind twice if its client has retried since the fork. No opera
 | The surviving replica repeats the archive before it logs the drop | A boundary for each shard, and salvage that discards the abandoned archive |
 | A `DELETE` that matches no row since the last archive skips it, as a drop does | A scan of those rows under the seal. It helps only for people who have been inactive since. |
 | A `DELETE` hides the rows from the source at once, and from the views' derivation only after the archive | Merges and rewrites that keep hidden rows, and so a second applied version for each file |
+| A `DELETE` is accepted, and takes effect once the replica has returned | Nothing can make it right. A statement that has returned must hide its rows, and must spare later inserts. |
+| The archive runs on two replicas, and salvage never replays it | A fork to the third replica would leave the view without the rows of inserts that this replica has. |
+
+A second examination, by reading only, found none of these both complete and safe. The erasure could not end before the replica returns, or is replaced by an empty one, in any of them.
 
 **A key of the target that fails.** One row for which `PARTITION BY` or `ORDER BY` of the target failed made every archive fail, and so every drop and `DELETE` of the source. The insert now computes such a key, and fails as in ClickHouse.
 It decides that from the target's present definition, so it covers existing views. A key that cannot fail, such as `toYYYYMM(day)` or `id % 16`, costs one lookup for each view and batch, which was not timed.

@@ -12,7 +12,7 @@ A snapshot also carries the records that are applied during its transfer, and en
 or if the leader can have read records from part files meanwhile.
 
 A rebuild without a leader did not reproduce. With the [new fetches](HANG-06.md), two erased replicas of six tables were rebuilt over a shared 20 Mbit/s in 42 s and 47 s, with queues of 400 ms
-and 2 s, and no sample showed a read-only group. The original case had separate machines, and was not repeated.
+and 2 s, and no sample showed a read-only group. The original case had separate machines, and was not repeated. So no test shows it.
 
 **Cost.** A voter that stalls delays a restore from parts by 1 ms for each file. A transfer can queue 262,144 records. A report has a new field.
 

@@ -3,9 +3,13 @@ package journal
 import (
 	"encoding/binary"
 	"log/slog"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -70,5 +74,30 @@ func TestDeleteBlockKeepsIDWithNewRecord(t *testing.T) {
 		if writes, err := g.FindBlockWrites(id); err != nil || len(writes) != expectedCount {
 			t.Errorf("%d records and error %v after the deletion of %d, expected %d", len(writes), err, scannedCount+1, expectedCount)
 		}
+	}
+}
+
+// HANG-40. The state machine calls FindBlockWrites under the mutex of its group.
+func TestExpectedFailureLookupWithoutPrefetchWaitsForStalledDisk(t *testing.T) {
+	var isStalled atomic.Bool
+	resumed := make(chan struct{})
+	g := openMemoryGroup(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isStalled.Load() && strings.HasSuffix(operation.Path, ".sst") {
+			<-resumed
+		}
+		return nil
+	})))
+	defer close(resumed)
+	index, prefetchedID, otherID := g.GetCachedIndex(), schema.BlockID{1}, schema.BlockID{2}
+	require.NoError(t, g.AddBlockWrites(append(makeRecords(prefetchedID, 1), makeRecords(otherID, 2)...)))
+	defer index.Prefetch([]schema.BlockID{prefetchedID})()
+	require.NoError(t, g.store.db.Flush())
+	isStalled.Store(true)
+	startTime := time.Now()
+	if _, err := index.FindBlockWrites(otherID); err == nil || time.Since(startTime) < lookupTimeout {
+		t.Errorf("the lookup has returned %v after %v, expected an error after the wait of the known issue", err, time.Since(startTime))
+	}
+	if writes, err := index.FindBlockWrites(prefetchedID); err != nil || len(writes) != 1 {
+		t.Errorf("the prefetched ID has %d records and error %v, expected 1 record", len(writes), err)
 	}
 }
