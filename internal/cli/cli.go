@@ -55,7 +55,7 @@ func Run(arguments []string) int {
 		return int(code)
 	}
 	fmt.Fprintln(os.Stderr, "lodestone:", err)
-	if errors.Is(err, replica.ErrSuperseded) {
+	if errors.Is(err, replica.ErrSuperseded) || errors.Is(err, replica.ErrRefused) {
 		return exitCritical // A supervisor must not restart the process, which would end the newer one.
 	}
 	return exitFailure

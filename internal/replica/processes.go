@@ -31,6 +31,7 @@ type processTable struct {
 	lastCounted [topology.ReplicaCount]manifest.ProcessID
 	// counted holds the processes that this node has counted as each peer. For ownReplica, it holds those that a peer had counted before this one.
 	counted [topology.ReplicaCount][]manifest.ProcessID
+	refusal refusalState
 }
 
 // inboundStream is one link from a process of another replica.

@@ -9,9 +9,13 @@ import (
 	"slices"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/etcdclock"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/membership"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/etcdstore"
 )
 
@@ -53,7 +57,7 @@ func (h *Host) StartRegistration(hasConfirmedMembers func() bool) {
 		}
 		hasLoggedFormat := false
 		for failureCount := 0; ctx.Err() == nil; wait.Sleep(ctx, interval/2+rand.N(interval)) {
-			if err := h.checkRegistration(ctx, keys, failureCount); err != nil {
+			if err := h.checkRegistration(ctx, keys, failureCount, interval); err != nil {
 				level := slog.LevelDebug
 				if errors.Is(err, manifest.ErrUnknownVersion) && !hasLoggedFormat {
 					level, hasLoggedFormat = slog.LevelError, true
@@ -73,22 +77,39 @@ func (l *links) isRegistryMonitored(now time.Time) bool {
 	return int64(now.Sub(l.startedAt)) < min(l.lineageDeadline.Load(), l.registrationDeadline.Load())
 }
 
-func (h *Host) checkRegistration(ctx context.Context, keys etcdstore.IncarnationKeys, attempt int) error {
+func (h *Host) checkRegistration(ctx context.Context, keys etcdstore.IncarnationKeys, attempt int, interval time.Duration) error {
 	registrations, err := keys.ReadRegistrations(ctx, attempt)
 	if err != nil {
 		return err
 	}
-	var own etcdstore.Incarnation
 	members := h.config.Topology.GetMembers()
-	h.changeProcesses(func(table *processTable) {
-		for replica, node := range members.Shards[h.node.Shard-1] {
-			table.applyRegistration(replica, registrations[membership.GetRegistrationName(members, node)].Incarnation)
-		}
-		own = table.own
-	})
 	name := membership.GetRegistrationName(members, h.node)
 	registered := registrations[name]
-	if h.hasFailed.Load() || registered.Process == own.Process && slices.Equal(registered.Supersedes, own.Supersedes) {
+	if slices.Contains(registered.Refused, h.process) {
+		h.fail(fmt.Errorf("%w: this process of %s, on %s, exits; for a clone of the cluster, set clone_id and run `lodestone relocate --clone`; "+
+			"to take over, stop the older processes first", ErrRefused, h.node.Name, h.config.DataDirectory))
+		return nil
+	}
+	var incarnations [topology.ReplicaCount]etcdstore.Incarnation
+	for replica, node := range members.Shards[h.node.Shard-1] {
+		incarnations[replica] = registrations[membership.GetRegistrationName(members, node)].Incarnation
+	}
+	now, hasVersion5 := time.Now(), h.GetFormatVersion() >= clusterformat.Version5
+	// A successor that has run for longer than two checks, or while this process was paused, has entries that this one lacks.
+	wasPaused := !h.links.isRegistryMonitored(now.Add(-replication.IsolationTimeout))
+	isNew := func(other etcdstore.Incarnation) bool {
+		return hasVersion5 && !wasPaused && now.Sub(time.Unix(other.RegisteredAt, 0)).Abs() < 3*interval+etcdclock.Tolerance
+	}
+	var own etcdstore.Incarnation
+	var mayRegister bool
+	h.changeProcesses(func(table *processTable) {
+		if hasVersion5 && table.own.RegisteredAt == 0 {
+			table.own.RegisteredAt = now.Unix()
+		}
+		mayRegister = table.checkRegistrations(incarnations, isNew)
+		own = table.own
+	})
+	if !mayRegister || h.hasFailed.Load() || registered.Process == own.Process && slices.Equal(registered.Supersedes, own.Supersedes) {
 		return nil
 	}
 	return keys.ReplaceRegistration(ctx, name, registered, own)

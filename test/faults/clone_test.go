@@ -1,8 +1,11 @@
 package faults
 
 import (
+	"context"
 	"fmt"
+	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -118,23 +121,59 @@ func TestOriginalDoesNotAdoptHistoryOfUndeclaredClone(t *testing.T) {
 	f.verifyReplicas()
 }
 
-// The copies start like those with the addresses of the original, and like the replacements of a site that only etcd can still reach.
-func TestExpectedFailureUndeclaredCloneEndsNodesOfOriginal(t *testing.T) {
+// The copies start like those with the addresses of the original in another network. The fixture fails the test if a node exits.
+func TestRunningShardRefusesUndeclaredClone(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	f.insertBatches(f.Nodes[0], 1)
+	f.verifyReplicas()
+	directories, clonePath := f.copyNodes(), f.writeConfig(f.reserveNodePorts())
+	f.startNodes(f.Nodes...)
+	f.insertBatches(f.Nodes[0], 1)
+	f.verifyReplicas()
+	requireCommand(t, 0, "HEALTHY", "status", "--config", f.ConfigPath, "--wait", "1m")
+
+	ctx, stopCopies := context.WithTimeout(t.Context(), clustertest.Timeout)
+	var copies sync.WaitGroup
+	defer copies.Wait()
+	defer stopCopies()
+	exits := make(chan string, len(f.Nodes))
+	for index, node := range f.Nodes {
+		requireCommand(t, 0, "now belongs", formatProcessCommand(clonePath, node.Name, directories[index], "relocate", "--move")...)
+		command := exec.CommandContext(ctx, clustertest.GetBinary(t), formatProcessCommand(clonePath, node.Name, directories[index], "server")...)
+		copies.Go(func() {
+			output, err := command.CombinedOutput()
+			exits <- fmt.Sprintf("%s%v", output, err)
+		})
+	}
+	for len(exits) == 0 {
+		f.insertBatches(f.Nodes[1], 1)
+		time.Sleep(100 * time.Millisecond)
+	}
+	exit := <-exits // The last copy can lack a quorum before it has registered, and then only waits.
+	require.Contains(t, exit, "an older process of this node runs")
+	require.Contains(t, exit, "exit status 3")
+	stopCopies()
+	f.insertBatches(f.Nodes[2], 1)
+	f.verifyReplicas()
+	requireCommand(t, 0, "HEALTHY", "status", "--config", f.ConfigPath, "--wait", "1m")
+}
+
+// The copies start like the replacements of two nodes that reach only each other and etcd. It is correct that the original continues.
+func TestExpectedFailureUndeclaredCloneEndsIncompleteShard(t *testing.T) {
 	t.Parallel()
 	exits := make(chan error, 8)
 	f := startFixture(t, localcluster.Options{OnExit: func(_ *localcluster.Process, err error) { exits <- err }})
 	directories, clonePath := f.copyNodes(), f.writeConfig(f.reserveNodePorts())
-	f.startNodes(f.Nodes...)
-	f.waitForRegistrations()
+	running := f.Nodes[:2]
+	f.startNodes(running...)
 	f.insertBatches(f.Nodes[0], 1)
 	f.startCopies(clonePath, directories, "--move")
-	for range f.Nodes {
-		select {
-		case err := <-exits:
-			require.Contains(t, fmt.Sprint(err), "exit status 3")
-		case <-time.After(clustertest.Timeout):
-			t.Fatal("a node of the original still runs")
-		}
+	select {
+	case err := <-exits:
+		require.Contains(t, fmt.Sprint(err), "exit status 3")
+	case <-time.After(clustertest.Timeout):
+		t.Fatal("both nodes of the original still run")
 	}
 }
 

@@ -20,6 +20,10 @@ type Incarnation struct {
 	Supersedes []manifest.ProcessID `cbor:"2,keyasint,omitempty"`
 	// Predecessors lists those of them that a peer had counted as the replica before this one.
 	Predecessors []manifest.ProcessID `cbor:"3,keyasint,omitempty"`
+	// RegisteredAt is the Unix time of the process's first registration. It and Refused are of cluster format version 5.
+	RegisteredAt int64 `cbor:"4,keyasint,omitempty"`
+	// Refused lists newer processes of the node that must exit, because they belong to a clone of the cluster.
+	Refused []manifest.ProcessID `cbor:"5,keyasint,omitempty"`
 }
 
 // Registration is an Incarnation as it was read. The zero value stands for an absent key.
