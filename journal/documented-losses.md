@@ -13,7 +13,7 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [LOSS-18](bugs/LOSS-18.md) | After a wipe, two replicas start on old copies of their disks while the third is behind. Later inserts are lost. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** from a restart after a wipe. A witness in another shard was not built. | `TestEmptyOrOldDiskDoesNotOutvoteHolder` for the case with an empty disk |
 | [LOSS-202](bugs/LOSS-202.md) | The older of two processes of a node prevails once etcd has forgotten it, and acts like an old disk. | **Fixed** by its exit, or by [a wait](isolated-replicas.md) if one peer was cut off throughout. It is [indistinguishable](unfixable-cases.md#equal-to-a-harmless-history) if the old process has heard that peer, or etcd returns on old data directories. | `TestFrozenProcessExitsAfterWipeAndRestartOfShard`, `TestPeerThatMissedReplacementWaitsAfterWipe`, `TestExpectedFailureConnectedPairMissesReplacement` |
 | [LOSS-15](bugs/LOSS-15.md), [LOSS-36](bugs/LOSS-36.md) | After a reset, clickhouse-connect sends only the rest of a file, which is stored. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** on a used connection, or if the rest starts with the column names. The other cases are refused. | `TestResetUploadOfClickHouseConnectSavesAllRows`, `TestRowOfPossibleRemainderIsNoHeader` for the refusals |
-| [LOSS-68](bugs/LOSS-68.md) | clickhouse-go loses flushed rows under `WithCloseOnFlush()`, or at a second `Send`. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** for that option, without a token, if the first node fails before it has shared the `Flush`, and if the remainder then repeats the shared rows. **Open** if it repeats only their first row, and is not smaller. Otherwise **fixed** by a refusal on every node, except for a remainder with the same first row and as many rows. | `TestRepeatedSendIsRefusedByOtherNode`, `TestGoDriverDiscardsErrorOfCloseOnFlush`, `TestGoDriverOmitsFlushedRowsFromSecondSend` |
+| [LOSS-68](bugs/LOSS-68.md) | clickhouse-go loses flushed rows under `WithCloseOnFlush()`, or at a second `Send`. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** for that option, without a token, if the first node fails before it has shared the `Flush`, and if the remainder then repeats the shared rows. Otherwise **fixed** by a refusal on every node, also after a complete attempt. It compares [a sample](bugs/LOSS-68.md#each-attempt-has-its-own-record) of the rows, so a remainder that differs only outside that is saved. | `TestRepeatedSendIsRefusedByOtherNode`, `TestRemainderWithEqualFirstRowIsRefused`, `TestRemainderOfInterruptedRetryIsRefused`, `TestExpectedFailureRemainderWithEqualRowsIsSaved`, `TestGoDriverDiscardsErrorOfCloseOnFlush`, `TestGoDriverOmitsFlushedRowsFromSecondSend` |
 | [LOSS-203](bugs/LOSS-203.md) | A `DELETE` in a test cluster applies to later restores of the original's backups. | **Fixed** | `TestDeleteRecordsOfThreeClusters/histories` |
 | [LOSS-204](bugs/LOSS-204.md) | The first batch of a stream fails and a later one is saved. No gap shows, so the producer skips it. | **Fixed** by a refusal, from finalization on. A producer that begins above 0 has to declare that. | `TestLaterBatchWaitsForFirst` |
 | [LOSS-205](bugs/LOSS-205.md) | An incremental backup succeeds on a damaged base, and cannot be restored. | **Fixed** | `TestStatementsOnThreeShards/incremental` |

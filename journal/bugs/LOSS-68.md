@@ -43,13 +43,26 @@ An independent test then lost rows in two ways, with a crash 2 s after the first
 A third test repeated a failed `Flush`, which begins a new insert, and saved 600 of 1,000 rows. Every rule had assumed that a remainder is one block. After an interrupted attempt, they now apply to any number (`TestRemainderWithSeveralBlocksIsRefused`).
 
 **Cost.** A batch that keeps sending blocks makes those calls every 20 ms. After a cut or an abort, a retry with fewer rows or another first row gets code 117 until the entry is evicted, also in a stream.
-`TestLargeRemainderIsRefusedAfterCrashDuringFrequentFlushes` fails without the fix. `TestExpectedFailureRemainderWithEqualFirstRowIsSaved` shows what is open.
+`TestLargeRemainderIsRefusedAfterCrashDuringFrequentFlushes` fails without the fix.
 
 A fourth test found three cases:
 
 - **A regression, fixed.** A node that had received only a remainder recorded it as the first attempt, and refused the whole batch. It now waits for the replicas' counts at the first block (`TestAbortedRemainderDoesNotBlockWholeRetry`). Before finalization it has none.
-- **A loss, open.** Only the largest attempt is recorded. If that was complete, the rules for an interrupted retry do not apply: 500 of 1,000 rows. A flag for any later start was not tried, because a corrected batch with fewer rows must stay acceptable.
-- **A refusal, open.** A node keeps its entry of an aborted batch when another node saves the retry.
+- **A loss.** Only the largest attempt was recorded. If that was complete, the rules for an interrupted retry did not apply: 500 of 1,000 rows.
+- **A refusal.** A node kept its entry of an aborted batch when another node saved the retry.
+
+## Each attempt has its own record
+
+One record for each token could not tell an attempt from its own earlier blocks, and had needed a guard for each case above. It is replaced by a list of up to eight attempts with random IDs, which nodes merge in any order.
+
+- An interrupted repeat of a complete attempt makes the row count of that one binding. A corrected batch with fewer rows is still accepted after complete attempts alone.
+- A remainder, and each attempt that a whole one has followed, is marked as settled, and refuses nothing. The replicas keep those marks after the batch is saved, so the node of an aborted attempt learns of that. Such entries are evicted first.
+- The hash of the first row is now one for each row with the index 0, 1, 2, 4, 8 and so on: 21 rows of a million. A hash of every row was not built. It would have to be known at each possible end of the earlier attempt, and would hash each batch a second time.
+
+**Cost.** Those hashes, which were not measured. A retry that changes a sampled row after an interruption gets code 117, and so does a corrected, smaller batch whose own attempt was interrupted. Both need a new token.
+**Left.** A remainder that is not smaller, and equals the flushed rows in the sample. If it equals all of them, it is the request of a whole batch: `TestExpectedFailureRemainderWithEqualRowsIsSaved`. Before finalization, a node still keeps its own entry.
+
+`TestRemainderOfInterruptedRetryIsRefused`, `TestRemainderWithEqualFirstRowIsRefused` and `TestAbortedBatchRefusesNoReloadAfterItsRetry` fail without it. `TestAttemptsRefuseEachRemainderAndNoWholeBatch` checks 3,000 random histories.
 
 ## Why the server cannot close it
 

@@ -252,16 +252,64 @@ func TestAbortedRemainderDoesNotBlockWholeRetry(t *testing.T) {
 	expectSum(t, nodes[1], 4)
 }
 
-// Only the largest attempt is recorded, and that one was complete. Code 117 is correct for the last.
-func TestExpectedFailureCompleteAttemptHidesInterruptedRetry(t *testing.T) {
+// The remainder has as many rows as the interrupted retry, and the same values.
+func TestRemainderOfInterruptedRetryIsRefused(t *testing.T) {
 	t.Parallel()
 	nodes, restoreTable := startWipedTable(t)
 	ctx := withToken(t.Context(), 0)
 	expectCode(t, prepareFlushedBatch(ctx, t, nodes[0], []int{3, 1}).Send(), errcode.TableIsReadOnly)
 	restoreTable()
-	require.NoError(t, prepareFlushedBatch(ctx, t, nodes[0], []int{2, 0}).Abort())
-	require.NoError(t, prepareFlushedBatch(ctx, t, nodes[0], []int{1, 1}).Send())
-	expectSum(t, nodes[0], 2)
+	abortAfterFlush(ctx, t, nodes[0], 1, 1)
+	for _, node := range nodes[:2] {
+		expectCode(t, prepareFlushedBatch(ctx, t, node, []int{1, 1}).Send(), errcode.IncorrectData)
+	}
+	require.NoError(t, prepareFlushedBatch(ctx, t, nodes[1], []int{3, 1}).Send())
+	expectSum(t, nodes[0], 4)
+}
+
+// prepareValues returns a batch that has values in its first block.
+func prepareValues(ctx context.Context, t *testing.T, node *clustertest.Node, values ...uint8) driver.Batch {
+	t.Helper()
+	batch := prepareFlushedBatch(ctx, t, node, nil)
+	require.NoError(t, batch.Column(0).Append(values))
+	return batch
+}
+
+// abortAfterFlush returns once node has read values, and has ended their insert. It has then shared their counts.
+func abortAfterFlush(ctx context.Context, t *testing.T, node *clustertest.Node, values ...uint8) {
+	t.Helper()
+	const queryID = "aborted"
+	batch := prepareValues(clickhouse.Context(ctx, clickhouse.WithQueryID(queryID)), t, node, values...)
+	require.NoError(t, errors.Join(batch.Flush(), batch.Abort()))
+	node.WaitForResult(t, "SELECT count() FROM system.query_log WHERE query_id = '"+queryID+"'", "1")
+}
+
+func TestRemainderWithEqualFirstRowIsRefused(t *testing.T) {
+	t.Parallel()
+	nodes, ctx := clustertest.Start(t, localcluster.Options{}).Nodes, withToken(t.Context(), 0)
+	for _, node := range nodes {
+		createWritableTable(t, node, "MergeTree")
+	}
+	abortAfterFlush(ctx, t, nodes[0], 1, 1, 2)
+	for _, node := range nodes[:2] {
+		expectCode(t, prepareValues(ctx, t, node, 1, 1, 3, 4).Send(), errcode.IncorrectData)
+	}
+	require.NoError(t, prepareValues(ctx, t, nodes[1], 1, 1, 2, 1, 1, 3, 4).Send())
+	expectSum(t, nodes[0], 13)
+}
+
+// The node of the aborted attempt learns that another one has saved the batch.
+func TestAbortedBatchRefusesNoReloadAfterItsRetry(t *testing.T) {
+	t.Parallel()
+	nodes, ctx := clustertest.Start(t, localcluster.Options{}).Nodes, withToken(t.Context(), 0)
+	for _, node := range nodes {
+		createWritableTable(t, node, "MergeTree")
+	}
+	abortAfterFlush(ctx, t, nodes[0], 1, 2)
+	require.NoError(t, prepareValues(ctx, t, nodes[1], 1, 2, 3).Send())
+	nodes[0].Query(t, "TRUNCATE TABLE MergeTree")
+	require.NoError(t, prepareValues(ctx, t, nodes[0], 7).Send())
+	expectSum(t, nodes[0], 7)
 }
 
 // The remainder has at least as many rows as the interrupted attempt, which never pauses between its blocks.
@@ -294,7 +342,7 @@ func TestLargeRemainderIsRefusedAfterCrashDuringFrequentFlushes(t *testing.T) {
 }
 
 // The remainder is also a whole batch of which the first node has received every row.
-func TestExpectedFailureRemainderWithEqualFirstRowIsSaved(t *testing.T) {
+func TestExpectedFailureRemainderWithEqualRowsIsSaved(t *testing.T) {
 	t.Parallel()
 	nodes, ctx := clustertest.Start(t, localcluster.Options{}).Nodes, withToken(t.Context(), 0)
 	createWritableTable(t, nodes[0], "MergeTree")

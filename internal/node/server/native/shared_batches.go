@@ -21,23 +21,22 @@ const (
 	flushDelay = 20 * time.Millisecond
 )
 
-// sharedBatchMethod returns the counts that the receiver held before the call. It needs cluster format version 5.
-var sharedBatchMethod = peer.NewMethod[sharedBatchRequest, batchCounts]("native.shared_batch")
+// sharedBatchMethod returns the attempts that the receiver holds. It needs cluster format version 5.
+var sharedBatchMethod = peer.NewMethod[sharedBatchRequest, attemptList]("native.shared_batch")
 
 type sharedBatchRequest struct {
-	Key     batchKey
-	Counts  batchCounts // Zero for a read.
-	IsSaved bool        // The receiver forgets Key.
+	Key      batchKey
+	Attempts attemptList // Empty for a read.
+	SavedID  uint64      // If not 0, the argument of attemptList.finish.
 }
 
-func (s *Server) handleSharedBatch(_ context.Context, request *sharedBatchRequest) (*batchCounts, error) {
-	counts := s.sharedBatches.getCounts(request.Key)
-	if request.IsSaved {
-		s.sharedBatches.removeBatch(request.Key)
-	} else if request.Counts.RowCount > 0 {
-		_ = s.sharedBatches.addAttempt(request.Key, request.Counts) // The error says that it keeps larger counts.
-	}
-	return &counts, nil
+func (s *Server) handleSharedBatch(_ context.Context, request *sharedBatchRequest) (*attemptList, error) {
+	return new(s.sharedBatches.updateAttempts(request.Key, func(attempts attemptList) attemptList {
+		if attempts = attempts.merge(request.Attempts...); request.SavedID != 0 {
+			return attempts.finish(request.SavedID)
+		}
+		return attempts
+	})), nil
 }
 
 // sharedBatch links one attempt with the replicas that hold its key. Its methods do nothing for nil.
@@ -47,12 +46,12 @@ type sharedBatch struct {
 	replicas []topology.Node
 
 	readDone chan struct{}
-	earlier  batchCounts // Of the largest earlier attempt. It is set before readDone is closed.
+	earlier  attemptList // It is set before readDone is closed.
 
-	// flushTimer runs while unsentCounts is not nil. Later blocks do not restart it, so frequent ones cannot postpone it.
-	flushTimer   *time.Timer
-	unsentCounts atomic.Pointer[batchCounts]
-	isRecorded   atomic.Bool
+	// flushTimer runs while unsentAttempts is not nil. Later blocks do not restart it, so frequent ones cannot postpone it.
+	flushTimer     *time.Timer
+	unsentAttempts atomic.Pointer[attemptList]
+	isRecorded     atomic.Bool
 }
 
 // startSharedBatch reads the earlier attempts while the client sends its rows. It returns nil before cluster format version 5.
@@ -70,9 +69,9 @@ func (s *Server) startSharedBatch(key batchKey, shardCount int) *sharedBatch {
 	return b
 }
 
-// callReplicas returns the largest counts among the first majority of responses. It does not wait for a suspected replica.
-func (b *sharedBatch) callReplicas(request *sharedBatchRequest) (largest batchCounts) {
-	config, responses, pendingCount := &b.server.config, make(chan *batchCounts, len(b.replicas)), 0
+// callReplicas returns the attempts in the first majority of responses. It does not wait for a suspected replica.
+func (b *sharedBatch) callReplicas(request *sharedBatchRequest) (attempts attemptList) {
+	config, responses, pendingCount := &b.server.config, make(chan *attemptList, len(b.replicas)), 0
 	for _, replica := range b.replicas {
 		isAwaited := replica.Name == config.NodeName || !config.PeerClient.IsSuspected(replica.Name)
 		if isAwaited {
@@ -81,7 +80,7 @@ func (b *sharedBatch) callReplicas(request *sharedBatchRequest) (largest batchCo
 		go func() {
 			ctx, cancel := context.WithTimeout(b.server.running, sharedBatchTimeout)
 			defer cancel()
-			var response *batchCounts
+			var response *attemptList
 			if replica.Name == config.NodeName {
 				response, _ = b.server.handleSharedBatch(ctx, request)
 			} else {
@@ -94,64 +93,55 @@ func (b *sharedBatch) callReplicas(request *sharedBatchRequest) (largest batchCo
 	}
 	for responseCount := 0; pendingCount > 0 && responseCount <= len(b.replicas)/2; pendingCount-- {
 		if response := <-responses; response != nil {
-			if responseCount++; response.RowCount > largest.RowCount {
-				largest = *response
-			}
+			attempts, responseCount = attempts.merge(*response...), responseCount+1
 		}
 	}
-	return largest
+	return attempts
 }
 
-// checkCounts follows each block. It returns an error if counts lack the flushed rows of an earlier attempt.
-func (b *sharedBatch) checkCounts(counts batchCounts) error {
+// waitForEarlierAttempts returns the attempts that the replicas held at the start of this one.
+func (b *sharedBatch) waitForEarlierAttempts() attemptList {
 	if b == nil {
 		return nil
 	}
-	if !counts.IsComplete {
-		if b.unsentCounts.Swap(&counts) == nil {
-			b.flushTimer = time.AfterFunc(flushDelay, func() { b.recordCounts(*b.unsentCounts.Swap(nil)) })
-		}
-		return nil
-	}
-	b.stopFlushTimer()
 	<-b.readDone
-	return counts.checkRemainder(b.earlier)
+	return b.earlier
+}
+
+// scheduleRecord follows each block, with the attempts that this node then knows. The end of the data cancels it.
+func (b *sharedBatch) scheduleRecord(attempts attemptList, isComplete bool) {
+	switch {
+	case b == nil:
+	case isComplete:
+		b.stopFlushTimer()
+	case b.unsentAttempts.Swap(&attempts) == nil:
+		b.flushTimer = time.AfterFunc(flushDelay, func() { b.recordAttempts(*b.unsentAttempts.Swap(nil)) })
+	}
 }
 
 func (b *sharedBatch) stopFlushTimer() {
 	if b.flushTimer != nil && b.flushTimer.Stop() {
-		b.unsentCounts.Store(nil)
+		b.unsentAttempts.Store(nil)
 	}
 }
 
-// isRemainder reports whether counts lack the first row of an interrupted attempt that the replicas have recorded.
-func (b *sharedBatch) isRemainder(counts batchCounts) bool {
-	if b == nil {
-		return false
-	}
-	<-b.readDone
-	return counts.lacksFirstRowOf(b.earlier)
-}
-
-// recordCounts omits a remainder, which would hide the earlier attempt if a replica lacks that.
-func (b *sharedBatch) recordCounts(counts batchCounts) {
-	if counts.RowCount > 0 && !b.isRemainder(counts) {
+func (b *sharedBatch) recordAttempts(attempts attemptList) {
+	if len(attempts) > 0 {
 		b.isRecorded.Store(true)
-		b.callReplicas(&sharedBatchRequest{Key: b.key, Counts: counts})
+		b.callReplicas(&sharedBatchRequest{Key: b.key, Attempts: attempts})
 	}
 }
 
 // finishAttempt precedes the response, so that the replicas have the counts of a failed attempt before the client can repeat it.
-func (b *sharedBatch) finishAttempt(counts batchCounts, isSaved bool) {
+// savedID is that of the attempt if it has saved rows, and otherwise 0.
+func (b *sharedBatch) finishAttempt(attempts attemptList, savedID uint64) {
 	if b == nil {
 		return
 	}
 	b.stopFlushTimer()
-	if !isSaved {
-		b.recordCounts(counts)
-		return
-	}
-	if <-b.readDone; counts.RowCount > 0 && (b.isRecorded.Load() || b.earlier.RowCount > 0) {
-		b.callReplicas(&sharedBatchRequest{Key: b.key, IsSaved: true})
+	if savedID == 0 {
+		b.recordAttempts(attempts)
+	} else if b.isRecorded.Load() || len(attempts) > 1 {
+		b.callReplicas(&sharedBatchRequest{Key: b.key, Attempts: attempts, SavedID: savedID})
 	}
 }

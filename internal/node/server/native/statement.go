@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -36,17 +37,18 @@ const (
 // statement is one Query packet and its exchange. It implements column.BlockWriter for the result.
 type statement struct {
 	*connection
-	query        queryPacket
-	admission    *ingest.Admission // Nil until a large Query packet or the data of an INSERT arrives.
-	settings     settings.Settings
-	fields       []column.Field // Of the blocks that are sent.
-	profile      proto.Profile
-	progress     proto.Progress // The totals of the statement.
-	sentProgress proto.Progress // The sums of the Progress packets.
-	startTime    time.Time
-	result       engine.Result
-	batchCounts  batchCounts // Of the blocks that are received.
-	sharedBatch  *sharedBatch
+	query         queryPacket
+	admission     *ingest.Admission // Nil until a large Query packet or the data of an INSERT arrives.
+	settings      settings.Settings
+	fields        []column.Field // Of the blocks that are sent.
+	profile       proto.Profile
+	progress      proto.Progress // The totals of the statement.
+	sentProgress  proto.Progress // The sums of the Progress packets.
+	startTime     time.Time
+	result        engine.Result
+	batchCounts   batchCounts // Of the blocks that are received.
+	batchAttempts attemptList // All that were known when batchCounts was last recorded.
+	sharedBatch   *sharedBatch
 	// receivedBlockCount counts the blocks that have been acknowledged. relayBlocks can make them arrive again.
 	receivedBlockCount int
 	recorder           *relay.Recorder // Nil unless the insert is to be relayed.
@@ -248,19 +250,17 @@ func (s *statement) runInsert(session *engine.Session, parsed *sql.Insert) (err 
 		}
 		if s.isClickHouseGo && token != "" {
 			s.batchKey = new(makeBatchKey(session.User.Name, insert.Table().UUID, token))
+			s.batchCounts.AttemptID = max(rand.Uint64(), 1)
 			s.sharedBatch = s.server.startSharedBatch(*s.batchKey, insert.Table().ShardCount)
 		}
 		err = s.receiveBlocks(session, insert, acknowledger)
 	}
 	if err != nil {
-		s.sharedBatch.finishAttempt(s.batchCounts, false)
+		s.finishBatch(false)
 		return insert.ExplainRefusal(err)
 	}
 	result, err := insert.Commit(ctx)
-	s.sharedBatch.finishAttempt(s.batchCounts, err == nil)
-	if s.batchKey != nil && err == nil && s.batchCounts.RowCount > 0 {
-		s.server.unconfirmedBatches.removeBatch(*s.batchKey) // The shard now refuses other rows under the token.
-	}
+	s.finishBatch(err == nil)
 	acknowledger.finishWrites(err)
 	if err == nil && hasInlineData && result == (ingest.Result{}) { // A client that has blocks to send would take success for their outcome.
 		return errcode.New(errcode.NoDataToInsert, "the text after VALUES or the format has no rows; to send blocks, end the statement before %.64q", data)
@@ -367,7 +367,7 @@ func (s *statement) readBlocks(acknowledger *blockAcknowledger, consume func([]c
 		}
 		s.receivedBlockCount++
 		if s.batchKey != nil {
-			s.batchCounts.hashFirstRow(fields, block)
+			s.batchCounts.hashSampledRows(fields, block)
 		}
 		s.batchCounts.addBlock(block.RowCount)
 		_ = s.recordBatchCounts() // Only a complete attempt is refused.
@@ -384,10 +384,23 @@ func (s *statement) recordBatchCounts() error {
 	if s.batchKey == nil {
 		return nil
 	}
-	if s.sharedBatch.isRemainder(s.batchCounts) { // Its record would refuse the whole batch.
-		return s.sharedBatch.checkCounts(s.batchCounts)
+	attempts, err := s.server.unconfirmedBatches.addAttempt(*s.batchKey, s.batchCounts, s.sharedBatch.waitForEarlierAttempts()...)
+	s.batchAttempts = attempts
+	s.sharedBatch.scheduleRecord(attempts, s.batchCounts.IsComplete)
+	return err
+}
+
+// finishBatch precedes the response to an attempt. Once that has saved rows, the shard refuses other rows under its token.
+func (s *statement) finishBatch(isSaved bool) {
+	var savedID uint64
+	if s.batchKey == nil || s.batchCounts.RowCount == 0 {
+		return
 	}
-	return cmp.Or(s.server.unconfirmedBatches.addAttempt(*s.batchKey, s.batchCounts), s.sharedBatch.checkCounts(s.batchCounts))
+	if isSaved {
+		savedID = s.batchCounts.AttemptID
+		s.server.unconfirmedBatches.updateAttempts(*s.batchKey, func(attemptList) attemptList { return nil })
+	}
+	s.sharedBatch.finishAttempt(s.batchAttempts, savedID)
 }
 
 // readBatchData is readData, and records the counts again if an error ends the attempt, because other batches can have evicted them.
