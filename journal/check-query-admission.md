@@ -37,7 +37,7 @@ With six nodes and the client on two cores, one flood had 2 answers and no refus
 | `TestOverloadOfShortQueriesLeavesHalfOfSlots` | Restored, with its share for the first 3 s. **Its bound on latency, 1 s, no longer holds:** 2.6 s were measured at the onset and 1.22 s later, so it requires 3 and 1.4 s. |
 | `TestShortScanPassesLongAndBlockedOnes`, `TestAbandonedWorkersAreBounded`, `TestOnlyLargeScanWaitsForSlot` | Small scans now need a slot on purpose. The first has been restored, because its replacement did not check that cancelled queries return their slots. |
 | The expected failures of HANG-200, HANG-300 and HANG-301 | Each has a test of the right result. |
-| Two tests of bounded streams, `TestRelayedBackfillWaitsOnlyWhileCoresAreBusy`, and a part of `TestOnlyUnusedConnectionsExpire` | Their mechanisms were removed. `TestFloodOfQueryStreamsUsesOneConnectionAndDelaysNoInsert` now checks what the first two protected. By reading, nothing bounds the fragments to a node of v0.4 during an upgrade, and an insert waits behind them for a connection. No test checks that an idle session lasts for `sessionIdleTimeout`. |
+| Two tests of bounded streams, `TestRelayedBackfillWaitsOnlyWhileCoresAreBusy`, and a part of `TestOnlyUnusedConnectionsExpire` | Their mechanisms were removed. `TestFloodOfQueryStreamsUsesOneConnectionAndDelaysNoInsert` now checks what the first two protected. By reading, nothing bounds the fragments to a node of v0.4 during an upgrade, and an insert waits behind them for a connection. The flood beside v0.4 above kept 67% of its inserts. No test checks that an idle session lasts for `sessionIdleTimeout`. |
 
 The new tests of the scheduler that measure time use a simulated clock. `TestUnreadBucketEndsHandler` needs its first header to be sent within a timeout of 10 ms. It passed 150 times on one core beside six busy loops.
 Beside those loops, the new tests of the admission passed 8 times, and the package `peer` twice.

@@ -18,7 +18,16 @@ The table has the answers and timeouts of the second 100 s of a constant overloa
 | 2, 4 s, 2 | 50 | 1, 99 | 4, 69 | 2, 80 | 36, 17 | 50, 0 |
 
 A constant 1 for each core was as good as the chosen limit. But the state lasts while there is a threshold, and lookups that wait for the network would then leave the cores idle and keep that threshold up.
-Counting the cancellations in the queue as timeouts too gained nothing. The change has not run on real processes.
+Counting the cancellations in the queue as timeouts too gained nothing.
+
+On three real one-core nodes, reports of about 3 s arrived at twice the capacity of 90 to 99 in 90 s, with the same timeout. Each row is one run on a shared machine.
+
+| Build | Answers, timeouts and refusals in the first 90 s | In the next 90 s |
+| --- | --- | --- |
+| Before | 4, 176, 1 | 7, 172, 2 |
+| After | 41, 102, 55 | 65, 35, 98 |
+
+So real processes still have timeouts in a lasting overload. They were not traced.
 
 **Cost.** For 10 s after 8 cancellations of slow queries, a lookup can wait behind one report for each core, in place of four.
 

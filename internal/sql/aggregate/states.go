@@ -61,11 +61,12 @@ func resolveState(c call) (*Function, error) {
 	if err != nil {
 		return nil, err
 	}
-	resultType := column.StateOf(column.StateType{Function: getCanonicalName(c.name), Parameters: c.parameters, Arguments: column.MapSlice(c.types, RemoveLowCardinality)})
-	if _, suffix := splitName(strings.TrimSuffix(c.name, "If")); suffix == "Merge" {
-		resultType = c.types[0].Base()
+	state := column.StateType{Function: c.name, Parameters: c.parameters, Arguments: column.MapSlice(c.types, RemoveLowCardinality)}
+	if name, suffix := splitName(strings.TrimSuffix(c.name, "If")); suffix == "Merge" {
+		state = describeMergedState(name, c.parameters, c.types[0].State)
 	}
-	return encodeResults(inner, resultType), nil
+	state.Function = getCanonicalName(state.Function)
+	return encodeResults(inner, column.StateOf(state)), nil
 }
 
 // encodeResults returns inner with its encoded states, of type resultType, as results.
@@ -98,15 +99,7 @@ func resolveMerge(c call) (*Function, error) {
 		return nil, errcode.New(errcode.IllegalTypeOfArgument, "aggregate function %sMerge needs one argument of type AggregateFunction", c.name)
 	}
 	stored := c.types[0].State
-	// The function can omit the -If of the state, and the parameters that it cannot do without. A quantile has its default level.
-	merged := column.StateType{Function: c.name, Parameters: c.parameters, Arguments: stored.Arguments}
-	if strings.HasSuffix(stored.Function, "If") && !strings.HasSuffix(c.name, "If") && len(stored.Arguments) > 0 {
-		merged.Arguments = stored.Arguments[:len(stored.Arguments)-1]
-	}
-	needsParameters := !merged.HasEncodingOf(stored) || strings.HasPrefix(c.name, "quantiles")
-	if c.parameters == nil && needsParameters && strings.EqualFold(strings.TrimSuffix(c.name, "If"), strings.TrimSuffix(stored.Function, "If")) {
-		merged.Parameters = stored.Parameters
-	}
+	merged := describeMergedState(c.name, c.parameters, stored)
 	if !merged.HasEncodingOf(stored) {
 		return nil, errcode.New(errcode.IllegalTypeOfArgument, "aggregate function %sMerge does not accept the states of another function: %s", c.name, stored)
 	}
@@ -115,6 +108,20 @@ func resolveMerge(c call) (*Function, error) {
 		return filterRows(function, false), nil
 	}
 	return function, err
+}
+
+// describeMergedState returns the function whose result nameMerge(parameters) has for states of stored, and whose state -MergeState has.
+// The call can omit the -If of the state, and the parameters that it cannot do without. A quantile has its default level.
+func describeMergedState(name string, parameters []float64, stored *column.StateType) column.StateType {
+	merged := column.StateType{Function: name, Parameters: parameters, Arguments: stored.Arguments}
+	if strings.HasSuffix(stored.Function, "If") && !strings.HasSuffix(name, "If") && len(stored.Arguments) > 0 {
+		merged.Arguments = stored.Arguments[:len(stored.Arguments)-1]
+	}
+	needsParameters := !merged.HasEncodingOf(stored) || strings.HasPrefix(name, "quantiles")
+	if parameters == nil && needsParameters && strings.EqualFold(strings.TrimSuffix(name, "If"), strings.TrimSuffix(stored.Function, "If")) {
+		merged.Parameters = stored.Parameters
+	}
+	return merged
 }
 
 // decodeArguments returns the function that merges the encoded states of merged.

@@ -134,3 +134,34 @@ SELECT id FROM narrow_spans WHERE a > '2100-01-01 00:00:00' AND d > '2100-01-01'
 ALTER TABLE spans DROP PARTITION tuple();
 SELECT parity, min(first), max(last) FROM span_bounds GROUP BY parity ORDER BY parity;
 SELECT * FROM narrow_spans ORDER BY id;
+
+-- merged_states
+-- WRONG-990. The state of -MergeState has the function and the levels of the call, and a column keeps its own through the combining of rows.
+DROP DATABASE IF EXISTS merged_states;
+CREATE DATABASE merged_states;
+CREATE TABLE merged_states.latencies (campaign UInt8, level AggregateFunction(quantileExact(0.25), UInt64), levels AggregateFunction(quantilesExact(0.1, 0.5), UInt64),
+    filtered AggregateFunction(quantileExactIf(0.25), UInt64, UInt8), timing AggregateFunction(quantileTiming(0.25), UInt64), total AggregateFunction(sumIf, UInt64, UInt8))
+ENGINE = AggregatingMergeTree ORDER BY campaign;
+INSERT INTO merged_states.latencies SELECT number % 2 AS campaign, quantileExactState(0.25)(number), quantilesExactState(0.1, 0.5)(number),
+    quantileExactIfState(0.25)(number, toUInt8(number > 9)), quantileTimingState(0.25)(number), sumIfState(number, toUInt8(number > 9)) FROM numbers(100) GROUP BY campaign;
+SELECT toTypeName(a), toTypeName(b), toTypeName(c), toTypeName(d), finalizeAggregation(a), finalizeAggregation(b), finalizeAggregation(c), finalizeAggregation(d)
+FROM (SELECT quantileExactMergeState(0.99)(level) AS a, quantileExactMergeState(level) AS b, quantilesExactMergeState(0.1, 0.99)(level) AS c, quantileExactMergeState(0.9)(levels) AS d
+    FROM merged_states.latencies);
+SELECT toTypeName(a), toTypeName(b), toTypeName(c), toTypeName(d), finalizeAggregation(a), finalizeAggregation(b), finalizeAggregation(c), finalizeAggregation(d)
+FROM (SELECT quantileExactIfMergeState(0.99)(filtered) AS a, quantileExactIfMergeState(filtered) AS b, quantileTimingMergeState(0.9)(timing) AS c, sumIfMergeState(total) AS d
+    FROM merged_states.latencies);
+SELECT finalizeAggregation(quantileExactMergeStateIf(0.99)(level, campaign = 0)), finalizeAggregation(quantileExactMergeIfState(0.99)(level, campaign = 0)) FROM merged_states.latencies;
+SELECT campaign, toTypeName(level), finalizeAggregation(level), finalizeAggregation(levels), finalizeAggregation(filtered) FROM merged_states.latencies FINAL ORDER BY campaign;
+SELECT campaign, finalizeAggregation(level), finalizeAggregation(quantileExactMergeState(0.9)(level) OVER ()) FROM merged_states.latencies ORDER BY campaign;
+CREATE TABLE merged_states.report ENGINE = MergeTree ORDER BY tuple() AS SELECT quantileExactMergeState(0.99)(level) AS state FROM merged_states.latencies;
+SELECT toTypeName(state), finalizeAggregation(state) FROM merged_states.report;
+INSERT INTO merged_states.report SELECT quantileExactMergeState(level) FROM merged_states.latencies;
+SELECT finalizeAggregation(state) FROM merged_states.report;
+-- A view converts the state to the level of its target.
+CREATE TABLE merged_states.source (campaign UInt8, level AggregateFunction(quantileExact(0.25), UInt64)) ENGINE = MergeTree ORDER BY campaign;
+CREATE TABLE merged_states.target (campaign UInt8, level AggregateFunction(quantileExact(0.25), UInt64)) ENGINE = AggregatingMergeTree ORDER BY campaign;
+CREATE MATERIALIZED VIEW merged_states.view TO merged_states.target AS SELECT campaign, quantileExactMergeState(level) AS level FROM merged_states.source GROUP BY campaign;
+INSERT INTO merged_states.source SELECT campaign, level FROM merged_states.latencies;
+SELECT campaign, finalizeAggregation(level) FROM merged_states.target FINAL ORDER BY campaign;
+TRUNCATE TABLE merged_states.source;
+SELECT campaign, finalizeAggregation(level) FROM merged_states.target FINAL ORDER BY campaign;
