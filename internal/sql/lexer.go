@@ -138,7 +138,7 @@ func scanHexString(text string, start int) token {
 	return result
 }
 
-// escapes maps the character after a backslash to its value. Any other character keeps its backslash, so that
+// escapes maps the character after a backslash to its value. A control character stands for itself. Any other keeps its backslash, so that
 // LIKE patterns and regular expressions need no double escaping.
 var escapes = map[byte]string{
 	'a': "\a", 'b': "\b", 'e': "\x1b", 'f': "\f", 'n': "\n", 'r': "\r", 't': "\t", 'v': "\v", '0': "\x00", 'N': "",
@@ -180,6 +180,9 @@ func decodeEscape(text string) (string, int) {
 	}
 	if value, ok := escapes[text[1]]; ok {
 		return value, 2
+	}
+	if text[1] < ' ' {
+		return text[1:2], 2
 	}
 	return text[:2], 2
 }

@@ -18,10 +18,13 @@ func TestAliasesAndNestedColumns(t *testing.T) { compareScript(t, "aliases_and_n
 
 func TestExactAnswers(t *testing.T) { compareScript(t, "exact_answers.sql") }
 
-// compareScript compares the results of a file of testdata on three shards, through a different node each time.
-func compareScript(t *testing.T, name string) {
+// compareScript is compareStatements for a file of testdata.
+func compareScript(t *testing.T, name string) { compareStatements(t, readStatements(t, name)) }
+
+// compareStatements compares their results on three shards, through a different node each time.
+func compareStatements(t *testing.T, statements []string) {
 	engine, cluster := startReference(t), clustertest.Start(t, localcluster.Options{Shards: 3})
-	for index, statement := range readStatements(t, name) {
+	for index, statement := range statements {
 		expected, expectedErr := engine.Execute(statement, resultFormat)
 		actual, err := cluster.Nodes[index%len(cluster.Nodes)].ExecuteWithRetries(t, client.Request{Query: statement, Format: resultFormat})
 		if difference := describeDifference(string(actual.Body), string(expected.Output), floatTolerance); err != nil || expectedErr != nil || difference != "" {

@@ -67,3 +67,11 @@ func FuzzParseType(f *testing.F) {
 		}
 	})
 }
+
+// WRONG-992. It is correct that the labels are `a\%` and "A", as in ClickHouse.
+func TestExpectedFailureTypeStringDropsBackslashOfLabel(t *testing.T) {
+	const expected = "Enum8('a%' = 1, 'x41' = 2)"
+	if actual, err := ParseType(`Enum8('a\%' = 1, '\x41' = 2)`); err != nil || actual.String() != expected {
+		t.Errorf("type %v and error %v, expected %s", actual, err, expected)
+	}
+}
