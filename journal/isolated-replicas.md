@@ -43,6 +43,11 @@ All were decided by reading. Where a scenario is named, it fails for that option
 - A leader whose wall clock is set forward by over 5 s starts a new epoch. So does one that was paused for as long, which had usually lost its epoch anyway.
 - One field in reports and one in appends, both omitted unless a replica is isolated. v0.4 ignores them: it reports no isolation, decides as before, and as a leader ends none.
 
+## The simulated operator
+
+It withheld `--assume-lost` whenever two replicas were `verified`. Seed 980436 of the delete schedules pauses both for over 5 s, beside a replaced disk and a damaged registry, and so did not converge.
+That is the intended wait, so the operator now passes the flag there. The simulator fails if a replica reports an isolation although it has reached the registry throughout.
+
 ## What remains
 
 - The old process and its peer hear each other, but nobody else, while the replacement runs. Each has then seen what it sees in an outage of etcd beside one dead node, after which a wipe must resume.

@@ -150,9 +150,9 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 			damaged = damaged.With(replica)
 		}
 	}
-	// Two verified replicas, or an untouched registry at etcd's present term, make up for one damaged disk. One that was never written proves nothing.
+	// Two verified replicas that were not both isolated, or an untouched registry at etcd's present term, make up for one damaged disk. One that was never written proves nothing.
 	image := g.readImage()
-	hasProof := stateCounts[replication.Verified] >= 2 || g.registry.damage == registryDamage{} && !errors.Is(image.Problem, registry.ErrMissing) && !image.MayBeRolledBack &&
+	hasProof := stateCounts[replication.Verified] >= 2 && !g.hasIsolatedPair() || g.registry.damage == registryDamage{} && !errors.Is(image.Problem, registry.ErrMissing) && !image.MayBeRolledBack &&
 		!g.resemblesClone(image)
 	// A replica that has never joined its new table is recovering without any disk fault.
 	hasDamagedDisk := damaged != 0 && (g.diskFaultCount > 0 || stateCounts[replication.Recovering] > 0)
@@ -167,6 +167,23 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 	// Every disk can lack a committed epoch only if both of its holders are damaged.
 	command.AdoptRegistry = damaged.Len() >= 2 && g.diskFaultCount > 0
 	return g.chooseForcedBranch(command)
+}
+
+// hasIsolatedPair reports whether exactly two replicas are verified, and docs/protocol.md counts both as isolated.
+// It fails if one reports an isolation for which the schedule has given no cause.
+func (g *group) hasIsolatedPair() bool {
+	verified := slices.DeleteFunc(slices.Clone(g.nodes[:]), func(n *node) bool { return n.machine.GetStatus().State != replication.Verified })
+	isIsolated := func(n *node) bool {
+		isReported := n.machine.GetVoteReport().IsolatedAt != 0
+		if isReported && !n.mayBeIsolated {
+			g.fail("%s reports an isolation, but has had contact throughout", names[n.replica])
+		}
+		return isReported
+	}
+	isPair := func(first, second *node) bool {
+		return isIsolated(first) && (isIsolated(second) || first.clockOffset-second.clockOffset > replication.IsolationTimeout)
+	}
+	return len(verified) == 2 && (isPair(verified[0], verified[1]) || isPair(verified[1], verified[0]))
 }
 
 // resemblesClone reports whether image has only epoch starts after the epochs of the journals, and lacks the last entries of two journals,

@@ -63,9 +63,19 @@ type process struct {
 	firstConfirmed    *catalogVersion
 	isConfirming      bool
 	lastCommand       *replication.RestoreCommand
-	registryRequestID uint64 // Of the last request.
+	registryRequestID uint64        // Of the last request.
+	contactAt         time.Duration // Of the last event at which the process reached the registry.
+	lastWallTime      time.Time
+	mayBeIsolated     bool // It has once been without the registry for IsolationTimeout, or its wall clock has advanced by as much.
 	voter
 	processFacts
+}
+
+func (p *process) observeContact(clock replication.Clock) {
+	p.mayBeIsolated = p.mayBeIsolated || max(clock.Elapsed-p.contactAt, clock.Wall.Sub(p.lastWallTime)) > replication.IsolationTimeout
+	if p.lastWallTime = clock.Wall; clock.IsRegistryMonitored {
+		p.contactAt = clock.Elapsed
+	}
 }
 
 func (n *node) readClock() replication.Clock {
@@ -107,6 +117,7 @@ func (n *node) start() {
 		Limits: n.limits, Blocks: n, Random: n.random.Uint64,
 		ReserveRestoreBytes: n.reserveRestoreBytes, GetVoidedBatches: n.scanVoidedBatches,
 	}, disk, n.readClock())
+	p.contactAt, p.lastWallTime = n.now, n.readClock().Wall
 	p.machine.SetClusterGroupCount(n.clusterGroupCount)
 	n.process, p.acceptorID = p, uint64(p.id)
 	n.oracle.observeStart(n)
@@ -166,7 +177,9 @@ func (n *node) deliver(p *process, run func()) {
 	case n.now < n.starvedUntil && n.now%starvedPeriod >= starvedRunTime:
 		n.enqueueEvent(p, starvedPeriod-n.now%starvedPeriod, run)
 	default:
-		p.machine.SetClock(n.readClock())
+		clock := n.readClock()
+		p.observeContact(clock)
+		p.machine.SetClock(clock)
 		run()
 		n.perform(p, p.machine.TakeActions())
 	}
