@@ -8,21 +8,66 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
-// r3 does not learn that a leader has followed its request. It is correct to wait for a new command.
-func TestExpectedFailureRestoreRequestOfIsolatedReplicaRepairsLaterWipe(t *testing.T) {
+// Only r1 knows that the registry was intact after the request of r3. Each replica is the candidate in one case.
+func TestRestoreRequestOfIsolatedReplicaDoesNotRepairLaterWipe(t *testing.T) {
+	for candidate := range replicaCount {
+		runKnownIssue(t, func(s *script, r1, r2, r3 *node) {
+			wipeAfterFailedRestore(s, r1, r2, r3)
+			var timers []*hold
+			for _, n := range s.nodes {
+				if n.replica != candidate {
+					timers = append(timers, s.holdCampaigns(n))
+				}
+			}
+			s.connectAll()
+			s.checkNoLeader()
+			for _, h := range timers {
+				h.release()
+			}
+			s.checkNoLeader()
+			r3.commandRestore(replication.RestoreCommand{})
+			s.waitForAnyLeader(r1, r2, r3)
+		})
+	}
+}
+
+// The former leader has restarted. It is correct to wait for a new command.
+func TestExpectedFailureRestoreRequestRepairsLaterWipeAfterRestartOfLeader(t *testing.T) {
+	runKnownIssue(t, func(s *script, r1, r2, r3 *node) {
+		wipeAfterFailedRestore(s, r1, r2, r3)
+		r1.crash()
+		r1.start()
+		s.connectAll()
+		s.waitForAnyLeader(r1, r2, r3)
+	})
+}
+
+func wipeAfterFailedRestore(s *script, r1, r2, r3 *node) {
+	runManualRestore(s, r1, r2, r3)
+	s.waitForLeader(r1)
+	s.waitForSync(r1, r2, r3)
+	s.isolate(r3)
+	s.runFor(electionTime)
+	r3.commandRestore(replication.RestoreCommand{})
+	s.runFor(commandLifetime + electionTime)
+	s.wipeRegistry("")
+	s.forceCampaign(r1)
+	s.checkNoLeader()
+}
+
+// The first fix of OTHER-40 dropped this request, because the buffered append made the dead leader look recent.
+func TestRestoreRequestOutlivesBufferedAppend(t *testing.T) {
 	runKnownIssue(t, func(s *script, r1, r2, r3 *node) {
 		runManualRestore(s, r1, r2, r3)
 		s.waitForLeader(r1)
 		s.waitForSync(r1, r2, r3)
-		s.isolate(r3)
-		s.runFor(electionTime)
-		r3.commandRestore(replication.RestoreCommand{})
-		s.runFor(commandLifetime + electionTime)
+		r3.pausedUntil = s.now + 2*electionTime
+		s.runFor(2 * time.Second)
+		r1.crash()
 		s.wipeRegistry("")
-		s.forceCampaign(r1)
-		s.checkNoLeader()
-		s.connectAll()
-		s.waitForAnyLeader(r1, r2, r3)
+		s.runFor(time.Second)
+		r2.commandRestore(replication.RestoreCommand{})
+		s.waitForAnyLeader(r2, r3)
 	})
 }
 

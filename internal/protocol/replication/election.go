@@ -53,6 +53,8 @@ type electionState struct {
 	command             *RestoreCommand
 	isRestoreRequested  bool
 	lastCommandIDs      []uint64 // They stay with the request after the withdrawal of command.
+	commandEndedAt      time.Duration
+	registryIntactAt    time.Duration // See Vote.VerificationAge. 0 if there is no such read.
 	isDraining          bool
 	resignedEpoch       manifest.Epoch // A late Append of this epoch names no leader.
 	// replacedLeader holds a leader that has named another successor, until the next leader. It can be too slow to vote in time.
@@ -97,6 +99,7 @@ type candidacy struct {
 	claimedAt         time.Duration
 	promiseDuration   time.Duration // From claimedAt until the last promise that was awaited.
 	command           *RestoreCommand
+	requests          requestOrder
 	votes             [replicaCount]*Report
 	reports           [replicaCount]*Report
 	files             [replicaCount][]inventory.File
@@ -111,7 +114,9 @@ type candidacy struct {
 // SetRestoreCommand makes command pending. A nil command withdraws the flags of the pending one. The request
 // itself gives up nothing, and stays until the group has a leader, however late the awaited replica returns.
 func (g *Group) SetRestoreCommand(command *RestoreCommand) {
-	g.election.command = command
+	if g.election.command = command; command == nil {
+		g.election.commandEndedAt = g.clock.Elapsed
+	}
 	if command != nil {
 		g.election.lastCommandIDs = command.IDs
 	}
@@ -120,6 +125,7 @@ func (g *Group) SetRestoreCommand(command *RestoreCommand) {
 		g.election.blockingReason, g.election.waitingFor, g.election.notBefore = "", 0, 0
 		if c := g.candidacy; c != nil {
 			c.mergeCommand(command)
+			c.requests.requestedAt = g.clock.Elapsed
 		}
 		g.tickElection()
 	}
@@ -284,6 +290,7 @@ func (g *Group) startPreVote() {
 	c.deadline = c.startedAt + voteTimeout<<g.election.voteDoublings
 	report := g.GetVoteReport()
 	g.candidacy, c.votes[g.config.Replica] = c, &report
+	c.requests.addVote(g.describeRequest(), c.startedAt, c.startedAt)
 	g.requestVotes(false)
 }
 
@@ -314,7 +321,8 @@ func (g *Group) handlePreVote(message Message, preVote *PreVote) {
 	if g.election.refusedUntil[message.From] = 0; hasLeader {
 		g.election.refusedUntil[message.From] = g.clock.Elapsed + voteTimeout
 	}
-	vote := &Vote{Round: preVote.Round, HasLeader: hasLeader, Report: g.GetVoteReport(), Command: g.election.getCommand()}
+	vote := g.describeRequest()
+	vote.Round, vote.HasLeader, vote.Report = preVote.Round, hasLeader, g.GetVoteReport()
 	vote.IsLeaderElected = hasLeader && g.candidacy == nil && (g.leadership != nil || g.hint.isLeader)
 	g.send(message.From, Message{Vote: vote})
 }
@@ -338,6 +346,7 @@ func (g *Group) handleVote(from int, vote *Vote) {
 	}
 	c.votes[from] = &vote.Report
 	c.mergeCommand(vote.Command)
+	c.requests.addVote(vote, c.startedAt, g.clock.Elapsed)
 	if awaited := g.getReachable() &^ getReporters(c.votes); awaited == 0 {
 		g.finishPreVote()
 	} else if awaited == g.election.replacedLeader && c.areVotersVerified() {
@@ -373,6 +382,7 @@ func (g *Group) finishPreVote() {
 		g.abandonCandidacy(0)
 		return
 	}
+	g.dropObsoleteRequests()
 	c.phase = reading
 	g.readForCandidate(0)
 }

@@ -133,6 +133,10 @@ type Vote struct {
 	Command   *RestoreCommand // An operator's command that is pending at the replica.
 	// IsLeaderElected is whether HasLeader refers to a leader, and not to a candidate.
 	IsLeaderElected bool
+	// RequestAge, if not 0, says that Command has ended that long ago, and that only its request remains.
+	RequestAge time.Duration `cbor:",omitzero"`
+	// VerificationAge, if not 0, is the time since the sender began the last read in which it, as the leader, found every key intact.
+	VerificationAge time.Duration `cbor:",omitzero"`
 }
 
 // Prepare asks for the promise of a claimed epoch. A candidate repeats it until it leads.

@@ -154,7 +154,7 @@ func (g *Group) verifyRegistry() {
 	l := g.leadership
 	requestCount, processes := len(l.restore.requests), l.listUnconfirmed()
 	transaction := &registry.Transaction{Purpose: registry.PurposeRead, ReadAll: true}
-	isPeriodic := !l.checks.isVerifyDue
+	isPeriodic, startedAt := !l.checks.isVerifyDue, g.clock.Elapsed
 	l.checks.recordVerification(g.clock.Elapsed, g.getCheckInterval(), l.writer.SizeBytes())
 	g.execute(transaction, func(result registry.Result, _ bool) {
 		l.checks.verifiedAt = g.clock.Elapsed
@@ -163,6 +163,7 @@ func (g *Group) verifyRegistry() {
 			g.stepDown(err.Error(), g.config.Replica)
 			return
 		}
+		g.election.registryIntactAt = startedAt
 		l.observeRaftTerm(result.HeadStamp.RaftTerm)
 		if image.MayBeRolledBack && processes != [replicaCount]manifest.ProcessID{} {
 			if l.checks.newRaftTerm == 0 || !g.hasWorkingFollower() { // Only Decide can judge their disks.
