@@ -55,6 +55,9 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | CRASH-201 | The catalog has Kafka passwords in clear text. One key on every machine gives full access for ten years. | **Deferred.** A key for each node, and passwords outside the catalog, are features, which this release does not add. | `TestExpectedFailureCatalogHasKafkaPasswordInClearText` |
 | [CRASH-202](bugs/CRASH-202.md) | After an erasure is done, values remain in symbol tables, old dictionaries, the query log, held files and the condition of a failed delete. | **Partly.** The query log and the condition of a failed delete are fixed. Held files, and a condition of unknown outcome, are reported. An attempt on the symbol tables slowed the build of every part by 20% to 45%, and was not kept. Old dictionaries are not yet attempted. | `TestDeleteErasesValuesFromQueryLog`, `TestConditionOfFailedDeleteIsErased`, `TestExpectedFailureSymbolTableKeepsPieceOfDeletedRows` |
 | [CRASH-203](bugs/CRASH-203.md) | Memory can exceed its accounting: a query with a limit of 683 MiB took its process to 1,900. | **Fixed** as far as the node stays near its soft limit, under a real cap. One query can still hold about twice its account while a buffer is copied. [Two related leads](limit-leads-memory.md) are fixed too. | `TestGarbageIsCollectedBeforeLargeAllocation` |
+| [OTHER-40](bugs/OTHER-40.md) | In `manual` mode, the restore request of an isolated replica repairs later damage. | **Fixed** while the former leader runs. Otherwise the repair still takes place, and loses nothing. | `TestRestoreRequestOfIsolatedReplicaDoesNotRepairLaterWipe`, `TestExpectedFailureRestoreRequestRepairsLaterWipeAfterRestartOfLeader` |
+| [HANG-22](bugs/HANG-22.md) | After a crash during `CREATE TABLE` and a wipe, three intact disks need `--assume-lost`. | **A wait.** An attempt to end it lost a saved batch. | `TestExpectedFailureCrashBeforeFirstConfirmedCatalogNeedsFlag`, `TestCrashAfterLossOfJournalIsNoEvidence` |
+| [TEST-04](bugs/TEST-04.md) | A shard that was down during `--abandon-ddl` needs that command again. | **A refusal**, and no fix was attempted. Its higher version can also be DDL that the catalog has lost since, which only an operator may give up. | `TestExpectedFailureShardThatWasDownNeedsSecondAbandonDDL` |
 
 "None" means that the journal names no present test of the case. For the cases that remain, older files name tests that have since been renamed.
 The manual has the present tests of [the drivers](../docs/clients.md#defects-of-drivers), of [retries without a token](../docs/clients.md#retries-that-are-stored-twice) and of [the fault model](../docs/protocol.md#fault-model).

@@ -63,3 +63,12 @@ func TestRestartedPeerDoesNotCountFrozenProcess(t *testing.T) {
 	requireCountedProcess(t, 0, peer)
 	requireOnlyOlderExits(t, frozen, replacement)
 }
+
+// The frozen process had not registered, and no peer has counted either. It is correct that it exits, and not its copy.
+func TestExpectedFailureProcessThatFrozeBeforeRegistrationEndsItsCopy(t *testing.T) {
+	_, _, frozen, replacement := createProcessTables()
+	replacement.applyRegistration(duplicatedReplica, etcdstore.Incarnation{})
+	frozen.applyRegistration(duplicatedReplica, replacement.own)
+	replacement.applyRegistration(duplicatedReplica, frozen.own)
+	requireOnlyOlderExits(t, replacement, frozen)
+}

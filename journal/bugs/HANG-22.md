@@ -12,6 +12,9 @@ A disk whose vote record says that it has caught up counts like one with a confi
 **What no rule can fix.** A node crashes before it has either. Its disk then has an identity, some entries of the catalog and no journal of the table. So has the empty
 replacement of a holder, if it fetched those entries from a lagging peer and crashed. The second [must wait](LOSS-18.md).
 
+**A failed attempt at that.** Any journal database that had survived without the group made its replica a voter, and the case resumed without a flag. The record of disk IDs was to exclude a replacement.
+It does not exclude a disk that has lost its journal and parts but kept its identity, and then crashed. Beside an old disk and a wipe, that build resumed without a saved batch. `TestCrashAfterLossOfJournalIsNoEvidence` now requires the wait.
+
 **Cost and limits.** A node that catches up waits for one sync of the journal for each table that it has missed; not timed.
 The simulator of groups does not model this evidence, so its operator gives the flag for a replica that has never joined.
 

@@ -34,3 +34,4 @@ It would have done the same if the old members had stayed silent.
 member list as one that moves back to its former address, so a record of retired addresses would block that move.
 
 **Tests.** `TestOldCoordinatorJoinsNewEnsembleWithoutItsLog`. `TestPausedCoordinatorJoinsNewEnsemble`, `TestRemountedCoordinatorJoinsNewEnsemble` and `TestRetiredCoordinatorDoesNotDisplaceItsSuccessor` cover the second fix.
+`TestExpectedFailureRetiredCoordinatorDisplacesSuccessorThatIsDown` shows the second open case. `TestExpectedFailureSecondRestoreOfSnapshotRepeatsClusterID` shows only the cause of the first, since its effects depend on both logs.

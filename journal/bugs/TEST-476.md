@@ -7,3 +7,5 @@ The copy therefore found no registration to supersede. The original resumed 0.7 
 
 **Fix.** The poll takes 10 ms. A process that freezes before its first registration cannot be ordered, with any interval, so the tests of duplicate processes now wait for the registrations before their first fault.
 Their assertions are unchanged.
+
+**What remains.** `TestExpectedFailureProcessThatFrozeBeforeRegistrationEndsItsCopy` shows that order on the tables of two processes.

@@ -3,6 +3,7 @@ package operations
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -168,4 +169,67 @@ func TestRetiredCoordinatorDoesNotDisplaceItsSuccessor(t *testing.T) {
 	cancel()
 	require.NoError(t, <-result)
 	requireKeyOnMembers(t, cluster.Coordinators)
+}
+
+// Both ensembles have the token of the file. It is correct that their IDs differ, so that the paused member leaves its log.
+func TestExpectedFailureSecondRestoreOfSnapshotRepeatsClusterID(t *testing.T) {
+	t.Parallel()
+	cluster := startEnsemble(t, localcluster.Options{Coordinators: 3})
+	founders, old := cluster.Coordinators[:2], cluster.Coordinators[2]
+	path := filepath.Join(t.TempDir(), "snapshot")
+	clustertest.WaitUntil(t, "the snapshot is saved", func() error { return cluster.SaveSnapshot(t.Context(), path) })
+	restoreMembers := func(members []*localcluster.Coordinator) {
+		for _, member := range members {
+			require.NoError(t, member.Erase())
+		}
+		for _, member := range members {
+			require.NoError(t, coordinator.RestoreSnapshot(cluster.Config, member.Name, path, member.DataDirectory, 0))
+			require.NoError(t, member.Launch())
+		}
+	}
+	readClusterID := func(member *localcluster.Coordinator) (clusterID uint64) {
+		retryOnMember(t, member, func(ctx context.Context, registry *clientv3.Client) error {
+			response, err := registry.Get(ctx, ensembleTestKey)
+			if err == nil {
+				clusterID = response.Header.ClusterId
+			}
+			return err
+		})
+		return clusterID
+	}
+	restoreMembers(cluster.Coordinators)
+	oldID := readClusterID(old)
+	require.NoError(t, old.Pause())
+	restoreMembers(founders)
+	// Raft accepts the unrelated log of a member with the same ID. Its effects depend on the terms and indexes of both logs.
+	if newID := readClusterID(founders[0]); newID != oldID {
+		t.Fatalf("the cluster IDs are %x and %x, expected the equal ones of the known issue", oldID, newID)
+	}
+}
+
+// It is correct that the retired coordinator waits, as it does while its successor runs.
+func TestExpectedFailureRetiredCoordinatorDisplacesSuccessorThatIsDown(t *testing.T) {
+	t.Parallel()
+	cluster := startEnsemble(t, localcluster.Options{Coordinators: 3})
+	requireKeyOnMembers(t, cluster.Coordinators)
+	cluster.Coordinators[2].Kill()
+	retired, err := config.Load(cluster.ConfigPath)
+	require.NoError(t, err)
+	require.NoError(t, cluster.ReservePorts(&retired.Coordinators[2].ClientPort, &retired.Coordinators[2].PeerPort))
+	ctx, cancel := context.WithCancel(t.Context())
+	directory, result := t.TempDir(), make(chan error, 1)
+	go func() { result <- coordinator.Run(ctx, retired, "c3", directory, slog.New(slog.DiscardHandler)) }()
+	defer func() { cancel(); t.Log("result of the retired coordinator:", <-result) }()
+	retryOnMember(t, cluster.Coordinators[0], func(ctx context.Context, registry *clientv3.Client) error {
+		response, err := registry.MemberList(ctx)
+		if err != nil {
+			return err
+		}
+		for _, member := range response.Members {
+			if member.Name == "c3" && strings.HasSuffix(member.PeerURLs[0], fmt.Sprint(":", retired.Coordinators[2].PeerPort)) && len(response.Members) == 3 {
+				return nil
+			}
+		}
+		return fmt.Errorf("members %v, expected the retired coordinator instead of its successor", response.Members)
+	})
 }
