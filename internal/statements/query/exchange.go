@@ -45,8 +45,12 @@ type exchange struct {
 
 // enableExchange lets the replicas offer the states of aggregate, whose input has the given fields, if that can help.
 func (d *distribution) enableExchange(aggregate *plan.Aggregate, fields []column.Field) {
+	minVersion := clusterformat.Version4
+	if d.aggregation.DiffersInVersion4 {
+		minVersion = clusterformat.Version5
+	}
 	if len(d.shardIndexes) > 1 && d.fragment.Source.Scope == plan.OneReplicaPerShard && !aggregate.WithTotals &&
-		(len(aggregate.Keys) > 0 || d.aggregation.HasSets()) && d.config.FormatVersion.Get() >= clusterformat.Version4 {
+		(len(aggregate.Keys) > 0 || d.aggregation.HasSets()) && d.config.FormatVersion.Get() >= minVersion {
 		d.exchange = &exchange{input: exchangeInput{Aggregate: aggregate, Fields: fields, HostName: d.node.Name}}
 	}
 }

@@ -113,7 +113,9 @@ func (e *Executor) newEnvironment(ctx context.Context, s *session, memory *opera
 	if s.FunctionVersion == 0 { // The plan of 81409328 does not name the version of a view's calls.
 		options.FunctionVersion, options.IsQueryExpression = schema.FunctionVersion4, true
 	}
-	return operator.NewEnvironment(ctx, threadCount, memory, options)
+	environment := operator.NewEnvironment(ctx, threadCount, memory, options)
+	environment.HasVersion4Plan = s.FunctionVersion == 0
+	return environment
 }
 
 // release returns the memory of the statement once its last attempt has ended. It waits for that up to timeout, so

@@ -59,6 +59,8 @@ type Aggregation struct {
 	MaximumStateBytes int
 	movedBytes        atomic.Int64
 	keepsStates       bool // See KeepStatesAndSetSizes.
+	// DiffersInVersion4 says that a node of 81409328 would compute other results from the same states.
+	DiffersInVersion4 bool
 
 	file          blockFile
 	absorbedFiles []blockFile // Guarded by mutex.
@@ -75,7 +77,12 @@ func (e *Environment) NewAggregation(step *plan.Aggregate, fields []column.Field
 	for _, call := range step.Calls {
 		levelCount += len(call.Parameters)
 		arguments := findFields(fields, call.Arguments)
-		function, err := aggregate.Resolve(call.Function, call.Parameters, listTypes(gatherByIndex(fields, arguments)))
+		types := listTypes(gatherByIndex(fields, arguments))
+		name, parameters, isChanged := aggregate.RewriteVersion4Call(call.Function, call.Parameters, types)
+		if a.DiffersInVersion4 = a.DiffersInVersion4 || isChanged; !e.HasVersion4Plan {
+			name, parameters = call.Function, call.Parameters
+		}
+		function, err := aggregate.Resolve(name, parameters, types)
 		if err != nil {
 			return nil, err
 		}

@@ -49,6 +49,8 @@ type Environment struct {
 	Memory      *Memory
 	Options     expr.Options
 	Data        map[string]plan.Data
+	// HasVersion4Plan says that the coordinator runs 81409328, so the aggregate calls have the meaning of that release.
+	HasVersion4Plan bool
 	// Task, if not nil, gives slots to the steps that Apply compiles. Their source must hold none.
 	Task *scheduler.Task
 	// RowsBeforeLimit counts the input of the steps with CountsRows.

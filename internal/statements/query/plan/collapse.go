@@ -70,6 +70,9 @@ func (a *analyzer) addCollapse(pipeline *Pipeline, table *schema.Table, columns 
 		}
 		stored := table.FindColumnByID(source.ID)
 		call := AggregateCall{Function: getCollapseFunction(stored), Arguments: []string{source.Name}}
+		if stored.Type.State != nil {
+			call.Parameters = stored.Type.State.Parameters
+		}
 		function, err := a.resolveAggregate(call)
 		if err != nil {
 			return err
