@@ -48,12 +48,6 @@ The same model gave these verdicts, by reading. Each argument names two historie
 | WRONG-212: a view counts a replay again | The source has lost its record of an insert. The archive in the target has its rows, or equal rows of another insert: an archive names no inserts. | It is held as `counted`. Without a replay, the source lacks saved rows. | Stands |
 | [WRONG-201](bugs/WRONG-201.md): a retry after a `TRUNCATE`, or beside newer rows | Token A was counted and truncated, or token B with the same rows was. All journals are lost, and A arrives. | A refusal would stop every insert with a token into that source for 30 days. This holds only for the present format: records in part files would separate the two, and were not tried. | Stands for the present format only |
 
-These remainders are **not** of that kind, and nobody has attempted them:
-
-| Case | What separates it | What a fix needs |
-| --- | --- | --- |
-| WRONG-201: a queued retry, or an intact registry | The same drops that refuse a direct retry | That check in the delivery, and the table version of the loss in the manifest |
-
 ## Defects of a driver
 
 Each was run against Debian's ClickHouse server 18.16.1, with clickhouse-connect 0.15.1 or clickhouse-go 2.51, through a proxy or a socket that cuts the connection once.

@@ -7,13 +7,24 @@
 **Fix.** A refusal. The catalog still has the drops, and the TTL tells which rows have expired. For as long as the index would have remembered them, an insert that can be a retry gets code 36 if it has
 expired rows, or rows of a partition that has been empty since such a drop. Another `DROP PARTITION` ends that, and an insert without deduplication is exempt.
 
-**Left.** After a `TRUNCATE`, or in a partition that has new rows, the retry equals a new insert, and a refusal would stop the table's ordinary traffic. The delivery of a queued insert makes no such check.
-Neither does a shard that has lost its journals beside an intact registry, because its manifest lacks the table version of that loss.
-Parts with records and no rows would cover all of them, but change drops, merges and the rebuild. That was not tried.
+Three more paths reach that rule:
 
-**Cost.** In those 30 days the writer evaluates the TTL of such inserts, and a backfill with tokens of expired rows is refused.
+| Path | What it lacked | Fix |
+| --- | --- | --- |
+| The registry is intact, and the leader adopts its checkpoint. | The table version of the loss | The epoch start has it as `ForgottenVersion`. |
+| The retry is queued. | The check | The delivery evaluates the TTL for each insert of a file, and keeps such an insert as rejected. |
+| The source was restored from a backup. A tester showed this. | The drops, because a restored table has no earlier operations | The backup lists their partitions, and the table keeps them as `Restored.DroppedPartitionIDs`. They count after a loss of the index, or a forced restore that has missed the `RESTORE`. |
 
-The history check sends such rows on purpose. It accepts the refusal only for them, only after `--from-parts`, and takes it as no promise.
+Not queueing such inserts was rejected: the node cannot ask a home that is down, so every table with a view would lose the queue for each partition that it has ever dropped.
 
-**Test.** `TestViewDoesNotCountRetryAfterLossOfJournals`.
+**Left.** After a `TRUNCATE`, or in a partition that has new rows, the retry equals a new insert, and a refusal would stop the table's ordinary traffic.
+Such rows can also come from a salvage, or from a stream that was resumed without a `SKIP STREAM` past its dropped batches.
+Parts with records and no rows would cover both, but change drops, merges and the rebuild. That was not tried.
+
+**Cost.** In those 30 days the writer evaluates the TTL of such inserts, and a backfill with tokens of expired rows is refused. A new insert of such rows that was queued is
+acknowledged, and waits for an operator. The first and the third path need cluster format version 5.
+
+The history check sends such rows on purpose. It accepts the refusal only for them, only after a loss of journals, and takes it as no promise. In such a history it takes the acknowledgement of a queued one as none either.
+
+**Tests.** `TestViewDoesNotCountRetryAfterLossOfJournals`, `TestViewDoesNotCountQueuedRetryAfterLossOfJournals`, `TestRestoredSourceKeepsDropsThroughLossOfJournals`, `TestRestoredDropsCountOnlyAfterLossOfIndex`.
 `TestExpectedFailureViewCountsRetryAfterTruncateAndLossOfJournals` shows what is left.

@@ -168,23 +168,7 @@ func TestBackupKeepsRefusalsAfterLossOfJournals(t *testing.T) {
 	f.runStatements("CREATE DATABASE lost")
 	f.createCountedTable("lost")
 	f.runStatements(formatDayInsert("lost", 1), formatDayInsert("lost", 2), "ALTER TABLE lost.t DROP PARTITION 1")
-	for _, node := range f.Nodes {
-		node.Query(t, "SYSTEM SYNC REPLICA lost.t")
-		node.Query(t, "SYSTEM SYNC REPLICA lost.days")
-	}
-	clustertest.KillNodes(f.Nodes...)
-	for _, node := range f.Nodes {
-		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "journal")))
-	}
-	f.wipeRegistry()
-	clustertest.StartNodes(t, f.Nodes...)
-	clustertest.WaitUntil(t, "the shard is restored", func() error {
-		if result := clustertest.RunCommand(t, "restore", "--config", f.ConfigPath, "--from-parts", "--keep-unproven"); result.ExitCode != 0 {
-			return fmt.Errorf("restore: %+v", result)
-		}
-		return nil
-	})
-	f.runStatements("ALTER TABLE lost.t RESUME STREAMS", "ALTER TABLE lost.days RESUME STREAMS")
+	f.restoreFromParts("lost")
 
 	// The refusal also survives a backup of the restored table.
 	for _, names := range [][2]string{{"lost", "lost2"}, {"lost2", "lost3"}} {
@@ -195,4 +179,42 @@ func TestBackupKeepsRefusalsAfterLossOfJournals(t *testing.T) {
 	}
 	// A repeat of the drop ends it, and a table without views has none.
 	f.runStatements("ALTER TABLE lost3.t DROP PARTITION 1", formatDayInsert("lost3", 1), "RESTORE TABLE lost.t AS alone.t FROM File('lost')", formatDayInsert("alone", 1))
+}
+
+// restoreFromParts deletes the journals and the registry. database has the only tables.
+func (f *fixture) restoreFromParts(database string) {
+	for _, node := range f.Nodes {
+		node.Query(f.t, "SYSTEM SYNC REPLICA "+database+".t")
+		node.Query(f.t, "SYSTEM SYNC REPLICA "+database+".days")
+	}
+	clustertest.KillNodes(f.Nodes...)
+	for _, node := range f.Nodes {
+		require.NoError(f.t, os.RemoveAll(filepath.Join(node.DataDirectory, "journal")))
+	}
+	f.wipeRegistry()
+	clustertest.StartNodes(f.t, f.Nodes...)
+	clustertest.WaitUntil(f.t, "the shard is restored", func() error {
+		if result := clustertest.RunCommand(f.t, "restore", "--config", f.ConfigPath, "--from-parts", "--keep-unproven"); result.ExitCode != 0 {
+			return fmt.Errorf("restore: %+v", result)
+		}
+		return nil
+	})
+	f.runStatements("ALTER TABLE "+database+".t RESUME STREAMS", "ALTER TABLE "+database+".days RESUME STREAMS")
+}
+
+// Only the log of the restored table has the record of the dropped insert, and its catalog has no such drop.
+func TestRestoredSourceKeepsDropsThroughLossOfJournals(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1, "")
+	f.runStatements("CREATE DATABASE d")
+	f.createCountedTable("d")
+	f.runStatements(formatDayInsert("d", 1), formatDayInsert("d", 2), "ALTER TABLE d.t DROP PARTITION 1")
+	for _, name := range []string{"first", "second"} {
+		f.runStatements("BACKUP DATABASE d TO File('"+name+"')", "DROP DATABASE d", "RESTORE DATABASE d FROM File('"+name+"')")
+	}
+	f.restoreFromParts("d")
+	f.requireError(formatDayInsert("d", 1), errcode.BadArguments, "has lost the record")
+	f.runStatements(formatDayInsert("d", 2), formatDayInsert("d", 3))
+	f.requireResult("SELECT sum(events) FROM d.days", "3")
+	f.runStatements("ALTER TABLE d.t DROP PARTITION 1", formatDayInsert("d", 1))
 }

@@ -3,6 +3,7 @@ package faults
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
@@ -137,13 +138,38 @@ func TestExpectedFailureViewCountsRetryAfterTruncateAndLossOfJournals(t *testing
 // Batch 0 has lost a partition to a drop, and batch 1 its only one to the TTL. No part file has a record of those rows.
 func TestViewDoesNotCountRetryAfterLossOfJournals(t *testing.T) {
 	t.Parallel()
+	for name, loseJournals := range map[string]func(viewFixture){"wiped registry": viewFixture.restoreFromParts, "intact registry": viewFixture.restoreFromCheckpoint} {
+		t.Run(name, func(t *testing.T) { testRetryAfterLossOfJournals(t, loseJournals) })
+	}
+}
+
+// restoreFromCheckpoint deletes the journals of shard 1, after a wipe has made its leader replace the registry's log by a checkpoint.
+func (f viewFixture) restoreFromCheckpoint() {
+	f.t.Helper()
+	f.wipeRegistry()
+	f.query(f.holder, archiveView)
+	f.query(f.holder, "SYSTEM RESTORE REPLICA source")
+	replicas := f.Nodes[:3]
+	for _, node := range replicas {
+		f.query(node, "SYSTEM SYNC REPLICA source")
+	}
+	killNodes(replicas...)
+	for _, node := range replicas {
+		require.NoError(f.t, os.RemoveAll(filepath.Join(node.DataDirectory, "journal")))
+	}
+	f.startNodes(replicas...)
+	f.requireCommand("restore --from-parts --void-missing", 0)
+}
+
+func testRetryAfterLossOfJournals(t *testing.T, loseJournals func(viewFixture)) {
+	t.Parallel()
 	f := startViewFixture(t, "TTL toDateTime(if(batch = 1, 1000000000, 4000000000))")
 	const expired = "INSERT INTO source SETTINGS insert_shard_id = 1, insert_deduplication_token = 'expired' VALUES (1, 3)"
 	f.query(f.holder, expired)
 	f.query(f.holder, "ALTER TABLE source DROP PARTITION 1")
 	f.query(f.holder, archiveView)
 	f.survivor.WaitForResult(t, countSourceRows, "1")
-	f.restoreFromParts()
+	loseJournals(f)
 	for _, retry := range []string{buildViewInsert(0), expired} {
 		// A replica can have been killed before it had deleted the expired file. The retry is then a duplicate, and the view must be exact too.
 		if _, err := f.holder.ExecuteWithRetries(t, client.Request{Query: retry}); err != nil || retry != expired {

@@ -24,13 +24,18 @@ func checkGrowth(history *History) []Violation {
 	return checkCountedBatches(history, TokenOutlivesGrowth, "a growing table", history.GrowthInserts, history.GrowthReads, viewBatchRows, tableNames...)
 }
 
-// isForgottenBatchRefusal reports whether the source has refused rows that are dropped or expire, after --from-parts. That promises nothing.
+// isForgottenBatchRefusal reports whether the source has refused rows that are dropped or expire, after a loss of journals. That promises nothing.
 func isForgottenBatchRefusal(history *History, insert ViewInsert) bool {
+	return insert.Code == errcode.BadArguments && strings.Contains(insert.Message, "`restore --from-parts` has lost the record") && canBeForgotten(history, insert, insert.End)
+}
+
+// canBeForgotten reports whether the source can have lost the records of batches like that of insert by decisionTime.
+func canBeForgotten(history *History, insert ViewInsert, decisionTime time.Duration) bool {
 	isDropped, isExpired := insert.Batch%3 == 1, insert.Batch%3 == 2 // See viewSourceDefinition.
-	return insert.Code == errcode.BadArguments && strings.Contains(insert.Message, "`restore --from-parts` has lost the record") &&
-		slices.ContainsFunc(history.DataLossFaults, func(fault DataLossFault) bool {
-			return fault.Kind == FromParts && fault.CommandTime < insert.End && (isExpired || isDropped && canLastDropPrecede(history, fault, insert.Start))
-		})
+	return slices.ContainsFunc(history.DataLossFaults, func(fault DataLossFault) bool {
+		hasLostIndex := fault.Kind == FromParts && fault.CommandTime < decisionTime || fault.Kind != FromParts && fault.LosesJournals && fault.Start < decisionTime
+		return hasLostIndex && (isExpired || isDropped && canLastDropPrecede(history, fault, insert.Start))
+	})
 }
 
 // canLastDropPrecede reports whether the source has had a drop, and the last one before end can precede the restore of fault.
@@ -60,6 +65,9 @@ func checkCountedBatches(history *History, promise Promise, subject string, inse
 		isCounted := promise == ViewIsExact && !isForgotten && insert.Code == errcode.BadArguments && slices.ContainsFunc(attemptsByBatch[insert.Batch], func(attempt Operation) bool { return attempt.Outcome != Refused })
 		if isCounted { // That refusal promises what a success does.
 			insert.Outcome = Succeeded
+		}
+		if promise == ViewIsExact && insert.IsQueued && canBeForgotten(history, insert, endOfTime) { // Its delivery gets that refusal, and keeps it as rejected.
+			insert.Outcome = Unknown
 		}
 		attemptsByBatch[insert.Batch] = append(attemptsByBatch[insert.Batch], insert.Operation)
 		if insert.Code != 0 && !isCounted && !isForgotten && insert.Code != errcode.NetworkError && !insert.HasRetryableStatus {

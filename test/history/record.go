@@ -49,6 +49,7 @@ type Operation struct {
 	Message   string       `json:",omitempty"`
 	// HasRetryableStatus says that the server has replied with an error that clients retry.
 	HasRetryableStatus bool `json:",omitempty"`
+	IsQueued           bool `json:",omitempty"` // For an insert. Only HTTP says so.
 }
 
 // getLatestEffect returns the last time at which the operation can have taken effect.
@@ -117,7 +118,6 @@ type Insert struct {
 	Operation
 	Batch       uint32
 	IsDuplicate bool `json:",omitempty"`
-	IsQueued    bool `json:",omitempty"` // Only HTTP says so.
 }
 
 // Read is a query for the batches of Table with IDs from FirstBatch to LastBatch.

@@ -85,8 +85,9 @@ func (r *runner) sendCountedInsert(ctx context.Context, target *node, request cl
 	replace := appendRecord(&r.recorder, inserts, insert)
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	_, err := target.http.Execute(ctx, request)
+	result, err := target.http.Execute(ctx, request)
 	r.finishOperation(ctx, &insert.Operation, err, isInsertRefusal)
+	insert.IsQueued = err == nil && result.Queued
 	replace(insert)
 	return err
 }

@@ -26,6 +26,8 @@ type Restored struct {
 	AppliedDeletes DeleteSet `json:"applied_deletes,omitempty"`
 	// RecordLoss is set only for the source of a restored view.
 	RecordLoss *RecordLoss `json:"record_loss,omitempty"`
+	// DroppedPartitionIDs is set for the same tables. It has the partitions that the earlier tables had dropped by name under their views, sorted.
+	DroppedPartitionIDs []string `json:"dropped_partition_ids,omitempty"`
 }
 
 // RestoredSource is a table at the time of its backup. It needs cluster format version 5.
@@ -41,6 +43,14 @@ func (r *Restored) ListSources() []RestoredSource {
 		return nil
 	}
 	return append(slices.Clip(r.EarlierSources), RestoredSource{UUID: r.SourceUUID, Name: r.SourceName, Version: r.GetSourceVersion()})
+}
+
+// GetDroppedPartitionIDs returns that field, or nil if r is nil.
+func (r *Restored) GetDroppedPartitionIDs() []string {
+	if r == nil {
+		return nil
+	}
+	return r.DroppedPartitionIDs
 }
 
 // HasSourceName reports whether one of ListSources had name, which includes its database.

@@ -35,6 +35,9 @@ func (m *Manifest) applyContent(entry *Entry) (changedPartitions []string) {
 		if entry.EpochStart.LacksRecords && !entry.EpochStart.HasIndex {
 			m.recordViewDoubt()
 		}
+		if version := entry.EpochStart.ForgottenVersion; version != 0 {
+			m.Views.ForgottenVersion = max(m.Views.ForgottenVersion, m.Version, version)
+		}
 		return nil
 	case entry.Insert != nil:
 		return m.applyInsert(entry)

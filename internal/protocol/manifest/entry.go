@@ -66,6 +66,9 @@ type EpochStart struct {
 	LacksRecords bool `cbor:"60,keyasint,omitempty"`
 	// HasIndex excludes the first cause of LacksRecords. Only the source of a view sets it.
 	HasIndex bool `cbor:"100,keyasint,omitempty"`
+	// ForgottenVersion, if not 0, says that the leader has adopted the registry's checkpoint in place of every journal. It is the newest
+	// table version that the leader knew. Only the source of a view sets it, from cluster format version 5.
+	ForgottenVersion uint64 `cbor:"101,keyasint,omitempty"`
 }
 
 // Disks holds the ID of the disk with which each replica was last admitted, or 0.

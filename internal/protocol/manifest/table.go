@@ -42,6 +42,8 @@ type Table struct {
 	Views   Views
 	// RestoredLoss is schema.Restored.RecordLoss if that has this shard, and otherwise nil.
 	RestoredLoss *schema.RecordLoss
+	// RestoredDrops is schema.Restored.DroppedPartitionIDs.
+	RestoredDrops []string
 	// HasGrown says that the table has got more shards. StartVersion is the version that has added this one, or 0.
 	HasGrown     bool
 	StartVersion uint64

@@ -27,6 +27,8 @@ type ViewHistory struct {
 	// ArchiveIndex is the entry that has logged ArchiveVersion, and UnknownIndex the one that has logged UnknownBelow.
 	ArchiveIndex uint64 `cbor:"12,keyasint,omitempty"`
 	UnknownIndex uint64 `cbor:"13,keyasint,omitempty"`
+	// ForgottenVersion, if not 0, is the table version up to which the index can lack the records of dropped rows. See EpochStart.
+	ForgottenVersion uint64 `cbor:"14,keyasint,omitempty"`
 }
 
 // applyViewChange runs before the other effects of change.
@@ -75,26 +77,35 @@ func (m *Manifest) ListCountedPartitions(write BlockWrite) (counted, voided []st
 }
 
 // MayHaveForgottenRows reports whether the views can keep removed inserts that the index would know at now, had the history not been
-// derived from part files, or table restored from a backup of such a history. window is that of an insert without a token, or zero.
+// derived from part files or a checkpoint, or table restored from a backup of such a history. window is that of an insert without a token, or zero.
 func (m *Manifest) MayHaveForgottenRows(table *Table, now InsertClock, window Window) bool {
 	// The clock of a restored table starts at 0. Its count includes the restored parts, so that ends no window.
 	if table.RestoredLoss != nil && m.Views.StartIndex != 0 && CountedWindow.Includes(InsertClock{}, now) && window.Includes(InsertClock{Count: now.Count}, now) {
 		return true
 	}
 	loss := InsertClock{Seconds: m.RecordLossSeconds, Count: m.RecordLossCount}
-	return m.RebuiltIn != 0 && m.Views.UnknownBelow != 0 && CountedWindow.Includes(loss, now) && (window == Window{} || window.Includes(loss, now))
+	return m.hasLostIndex() && m.Views.UnknownBelow != 0 && CountedWindow.Includes(loss, now) && (window == Window{} || window.Includes(loss, now))
+}
+
+// hasLostIndex reports whether the history is from part files or a checkpoint, or has logged the end of its RESTORE only after a forced
+// restore. That can have given up the entries with the records of the backup.
+func (m *Manifest) hasLostIndex() bool {
+	return m.RebuiltIn != 0 || m.Views.ForgottenVersion != 0 || m.ForcedIn != 0 && m.IndexedAt > m.GetForcedIndex()
 }
 
 // ListForgottenPartitions returns the partitions that have had no rows since a drop by name, which the views have survived, and which
-// precedes a history from part files. Such a history pauses its streams, so StreamPause.Version is at least its first table version.
+// precedes the loss of the index. A history from part files pauses its streams, so StreamPause.Version is at least its first table version.
 func (m *Manifest) ListForgottenPartitions(table *Table) (ids []string) {
 	if table.RestoredLoss != nil {
 		ids = slices.Clone(table.RestoredLoss.PartitionIDs)
 	}
+	if m.hasLostIndex() {
+		ids = append(ids, table.RestoredDrops...)
+	}
 	for _, operation := range table.ListOperationsAfter(m.Views.FirstVersion) {
 		switch {
 		case operation.Kind != DropPartition:
-		case operation.Version > m.StreamPause.Version:
+		case operation.Version > max(m.StreamPause.Version, m.Views.ForgottenVersion):
 			ids = slices.DeleteFunc(ids, operation.AffectsRows)
 		case operation.Partition != "":
 			ids = append(ids, operation.Partition)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
@@ -84,6 +85,7 @@ func (g *Group) writeAdoption(adopted *adoption) {
 	hasIndex := adopted.snapshot == nil && g.state.Unindexed.isEmpty()
 	start.EpochStart.HasIndex = hasIndex && start.EpochStart.IsForced && g.manifest.Views.StartIndex != 0
 	start.EpochStart.LacksRecords = !hasIndex || start.EpochStart.IsForced && start.EpochStart.IsUncertain
+	start.EpochStart.ForgottenVersion = g.getForgottenVersion(adopted)
 	start.AssignPosition(previous, c.epoch)
 	adopted.entries = append(slices.Clip(adopted.entries), start)
 	for unpublished = append(slices.Clip(unpublished), start); len(unpublished) > 0; {
@@ -92,6 +94,15 @@ func (g *Group) writeAdoption(adopted *adoption) {
 	}
 	adopted.layout.Head.Sequence, adopted.layout.Head.Stamp = 0, c.headStamp
 	g.uploadAdoption(adopted, puts)
+}
+
+// getForgottenVersion returns that field of the epoch start.
+func (g *Group) getForgottenVersion(adopted *adoption) uint64 {
+	if adopted.snapshot == nil || adopted.decision.Source != FromRegistry || g.config.FormatVersion.Get() < clusterformat.Version5 ||
+		g.table == nil || g.table.Views == (manifest.Views{}) {
+		return 0
+	}
+	return g.table.Version
 }
 
 // uploadAdoption writes puts in as few transactions as fit. The last one sets the head: a crash before it

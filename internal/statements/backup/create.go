@@ -314,6 +314,9 @@ func (c *creation) copyVersions(ctx context.Context, tables []*ddl.Table, prepar
 		})
 		copied.HasUnarchivedInserts = slices.ContainsFunc(reports[index], func(report transferReport) bool { return report.HasUnarchivedInserts })
 		copied.RecordLoss = combineRecordLosses(reports[index])
+		if c.root.ClusterFormatVersion != 0 {
+			copied.DroppedPartitionIDs = tables[index].ListCountedDrops()
+		}
 		for _, request := range requests {
 			copied.ShardDirectories = append(copied.ShardDirectories, request.Directory)
 		}

@@ -55,6 +55,8 @@ type tableBackup struct {
 	HasUnarchivedInserts bool `json:"has_unarchived_inserts,omitempty"`
 	// RecordLoss is set only for the source of a view.
 	RecordLoss *schema.RecordLoss `json:"record_loss,omitempty"`
+	// DroppedPartitionIDs is the result of ddl.Table.ListCountedDrops, from cluster format version 5.
+	DroppedPartitionIDs []string `json:"dropped_partition_ids,omitempty"`
 	// ShardDirectories has, for each shard, the directory of its shardList and its new files, within the backup.
 	ShardDirectories []string `json:"shard_directories,omitempty"`
 }

@@ -149,7 +149,7 @@ func (r *statementRun) planRestore(ctx context.Context, stored *root) (publicati
 	}
 	for index, object := range publication.Objects {
 		if table := findRestoredTable(tables, object.Source.Definition.UUID); table != nil && table.hasViews {
-			publication.Objects[index].RecordLoss = table.RecordLoss
+			publication.Objects[index].RecordLoss, publication.Objects[index].DroppedPartitionIDs = table.RecordLoss, table.DroppedPartitionIDs
 		}
 	}
 	// As in ClickHouse, a missing database is created also for a single table.

@@ -34,7 +34,7 @@ func (r *commitRequest) checkRepeat(selection shard.Selection) error {
 		return errcode.New(errcode.BadArguments, "these rows were saved already and have been dropped or given up since, but the materialized views of the table "+
 			"keep what they have counted: use a new insert_deduplication_token to store and count them again")
 	case selection.MayBeForgotten && slices.ContainsFunc(unsaved, isForgotten):
-		return errcode.New(errcode.BadArguments, "the insert has rows that have expired, or whose partition was dropped, and `restore --from-parts` has lost "+
+		return errcode.New(errcode.BadArguments, "the insert has rows that have expired, or whose partition was dropped, and a recovery such as `restore --from-parts` has lost "+
 			"the record of which such inserts the materialized views have counted; nothing was stored: if it is no retry, "+
 			"repeat the DROP PARTITION, or send it with insert_deduplicate = 0 and without a token")
 	case selection.ExpiredPartitions == nil:

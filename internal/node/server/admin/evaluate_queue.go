@@ -57,7 +57,7 @@ func (e *evaluator) evaluateQueue(table tableIdentity, status *TableStatus) {
 	if status.RejectedRowCount > 0 {
 		e.addProblem(Problem{
 			Health: Degraded, Table: table.name,
-			Description: fmt.Sprintf("%d acknowledged rows are kept outside the table, because their tokens had been used for other values, or for rows that were partly dropped since", status.RejectedRowCount),
+			Description: fmt.Sprintf("%d acknowledged rows are kept outside the table, because their tokens had been used for other values, or for rows that were partly dropped since, or a view can have counted them", status.RejectedRowCount),
 			Action: fmt.Sprintf("Read them with `SETTINGS read_rejected_inserts = 1`, compare them with the table, and then run `ALTER TABLE %s DROP PARTITION ID '%s'`: "+
 				`see "Queued inserts were rejected" in docs/runbook.md.`, table.name, manifest.RejectedPartitions),
 		})

@@ -52,11 +52,28 @@ type RestoredObject struct {
 	ViewName sql.TableName
 	// IsArchived says that the target has the rows of this view for all inserts of the backup.
 	IsArchived bool
-	// Deletes, DeleteState, AppliedDeletes and RecordLoss become the fields of schema.Restored.
-	Deletes        []schema.RestoredDeletes
-	DeleteState    schema.RestoredDeleteState
-	AppliedDeletes schema.DeleteSet
-	RecordLoss     *schema.RecordLoss
+	// Deletes, DeleteState, AppliedDeletes, RecordLoss and DroppedPartitionIDs become the fields of schema.Restored.
+	Deletes             []schema.RestoredDeletes
+	DeleteState         schema.RestoredDeleteState
+	AppliedDeletes      schema.DeleteSet
+	RecordLoss          *schema.RecordLoss
+	DroppedPartitionIDs []string
+}
+
+// ListCountedDrops returns the sorted partitions from which a drop by name has removed rows that the views of t can keep. A restored
+// table has none of those operations, and needs them if it loses the records of those rows.
+func (t *Table) ListCountedDrops() []string {
+	views := describeViews(t.Definition)
+	if views.FirstVersion == 0 {
+		return nil
+	}
+	ids := slices.Clone(t.Definition.Restored.GetDroppedPartitionIDs())
+	for _, operation := range t.Operations {
+		if operation.Kind == manifest.DropPartition && operation.Partition != "" && operation.Version > views.FirstVersion {
+			ids = append(ids, operation.Partition)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(ids)))
 }
 
 func (p *planner) stageRestore(statement *StageRestore) error {
@@ -180,7 +197,7 @@ func (p *planner) putRestoredObject(object RestoredObject) (table *Table, _ erro
 			table.Definition.Restored = &schema.Restored{
 				LineageUUID: staged.Restored.LineageUUID, Version: staged.Restored.Version, SourceUUID: source.Definition.UUID, Deletes: object.Deletes,
 				DeleteState: object.DeleteState, AppliedDeletes: object.AppliedDeletes, SourceName: GetName(source.Definition).String(), SourceVersion: source.Definition.Version,
-				RecordLoss: object.RecordLoss, EarlierSources: source.Definition.Restored.ListSources(),
+				RecordLoss: object.RecordLoss, DroppedPartitionIDs: object.DroppedPartitionIDs, EarlierSources: source.Definition.Restored.ListSources(),
 			}
 		}
 		table.IsTTLSuspended, table.KafkaTopics = source.IsTTLSuspended, source.KafkaTopics

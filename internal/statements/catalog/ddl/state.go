@@ -103,7 +103,7 @@ func (t *Table) BuildGroupTable(shard int) *manifest.Table {
 		ForeignVersions: t.ForeignVersions, TTLReplacedAt: t.TTLReplacedAt,
 		DetachedRows: t.DetachedRows[shard], Shard: shard, Streams: t.Definition.GetStreamCatalog(), Views: describeViews(t.Definition),
 		HasGrown: t.Definition.Growths != nil, StartVersion: growth.GetStartVersion(t.Definition, shard), LossPosition: t.LossPositions[shard],
-		RestoredLoss: t.Definition.FindRestoredLoss(shard), Discards: t.Discards[shard],
+		RestoredLoss: t.Definition.FindRestoredLoss(shard), RestoredDrops: t.Definition.Restored.GetDroppedPartitionIDs(), Discards: t.Discards[shard],
 	}
 }
 
