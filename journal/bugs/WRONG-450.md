@@ -19,6 +19,12 @@ Which one happens depends on whether that replica has fetched the merged parts i
 
 **Cost.** The fields `reopened_deletes` and `is_reopened` of cluster format version 5. The affected shards refuse reads until two further commands have run.
 
-**Left.** The list is in the memory of the command between the adoption of the kept copy and the forced entry. If the command dies in between, or no running node has the abandoned copy, the merged files keep the rows. Before finalization the command only names the delete, as it does for all but a table's last 1,000 finished ones.
+**Without the abandoned copy.** That list is in the memory of the command, which can die before its forced entry, and the copy can be lost. So each forced entry first asks the leaders of the tables with a `DELETE`
+for the definition that they have logged. If its generation is not in the catalog, its state of deletes tells which ones that generation lacked, and those are reopened.
+A file beside the replaced copy was rejected, because it would not survive the loss of that disk. The question delays the command by 0.7 s or more if such a shard has no leader.
 
-**Tests.** `TestReinstatedFinishedDeleteHoldsMergedParts`, `TestReopenKeepsFinishedVersionBelowPendingDeletes`. `TestExpectedFailureReinstatedDeleteNeedsAbandonedCatalog` shows what is left. The simulator does not model it.
+**Left.** A definition has only the version of its last finished delete. If the abandoned generation has finished one of its own, that hides the earlier ones, and the command only names the table.
+Reopening all of them was rejected: that delete has renamed every file, so the whole table would go to salvage, although such a generation usually had them all.
+A shard without a leader is not asked, and neither is any if no entry has to be forced. Before finalization the command only names the delete, as it does for all but a table's last 1,000 finished ones.
+
+**Tests.** `TestReinstatedFinishedDeleteHoldsMergedParts`, `TestReinstatedDeleteIsFoundWithoutAbandonedCatalog`, `TestReopenKeepsFinishedVersionBelowPendingDeletes`. `TestExpectedFailureReinstatedDeleteNeedsAbandonedCatalog` shows what is left. The simulator does not model it.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
@@ -141,30 +142,66 @@ func listPartFiles(t *testing.T, node *clustertest.Node) []string {
 	return paths
 }
 
-// The nodes have the kept catalog already, as after a command that was interrupted before its forced entry. It is correct that
-// the table lacks the deleted rows, or refuses reads.
-func TestExpectedFailureReinstatedDeleteNeedsAbandonedCatalog(t *testing.T) {
-	t.Parallel()
-	f := startFixtureWithUsers(t)
+// interruptReinstatement gives up a finished delete, runs abandoned and a merge, and leaves every node with the kept catalog,
+// as a second command does that is interrupted before its forced entry.
+func (f *fixture) interruptReinstatement(abandoned ...string) {
 	holder, erased, survivor := f.Nodes[0], f.Nodes[1], f.Nodes[2]
 	restoreDisk := f.copyDisk(survivor)
 	f.erase(1, 2)
 	restoreDisk()
 	f.forceCatalog(holder, erased, survivor)
-	f.save("b", 3)
-	f.run("OPTIMIZE TABLE events FINAL")
 	keptLog, err := os.ReadFile(filepath.Join(holder.DataDirectory, "catalog.log"))
-	require.NoError(t, err)
-	for _, node := range []*clustertest.Node{erased, survivor} {
-		node.WaitForResult(t, "SELECT count() FROM system.parts WHERE table = 'events' AND active", "2")
+	require.NoError(f.t, err)
+	followers := []*clustertest.Node{erased, survivor}
+	if abandoned != nil { // A delete finishes only with all three replicas.
+		require.NoError(f.t, holder.Erase())
+		f.startNodes(holder)
+		followers = f.Nodes
 	}
-	for _, node := range []*clustertest.Node{erased, survivor} {
+	f.run(abandoned...)
+	f.node.WaitForResult(f.t, "SELECT count() FROM system.mutations WHERE NOT is_done", "0")
+	f.save("b", 3) // It waits until the shard has logged the end of the delete.
+	f.run("OPTIMIZE TABLE events FINAL")
+	for _, node := range followers {
+		node.WaitForResult(f.t, "SELECT count() FROM system.parts WHERE table = 'events' AND active", "2")
+	}
+	for _, node := range followers {
 		node.Kill()
-		require.NoError(t, os.WriteFile(filepath.Join(node.DataDirectory, "catalog.log"), keptLog, 0o600))
-		require.NoError(t, os.Remove(filepath.Join(node.DataDirectory, "catalog.vote")))
+		require.NoError(f.t, os.WriteFile(filepath.Join(node.DataDirectory, "catalog.log"), keptLog, 0o600))
+		require.NoError(f.t, os.RemoveAll(filepath.Join(node.DataDirectory, "catalog.vote")))
 	}
 	f.startNodes(f.Nodes...)
-	f.waitForCommand("restore --abandon-ddl", 0, "")
+	clustertest.WaitUntil(f.t, "the shard has a leader", func() error {
+		if result := clustertest.RunCommand(f.t, "restore", "--config", f.ConfigPath, "--dry-run", "--abandon-ddl"); !strings.Contains(result.Stdout+result.Stderr, "in the log of shard 1") {
+			return fmt.Errorf("the dry run names no delete: %+v", result)
+		}
+		return nil
+	})
+}
+
+func TestReinstatedDeleteIsFoundWithoutAbandonedCatalog(t *testing.T) {
+	t.Parallel()
+	f := startFixtureWithUsers(t)
+	f.interruptReinstatement()
+	f.waitForCommand("restore --abandon-ddl", 3, "--void-missing")
+	for _, node := range f.Nodes {
+		if result, err := node.Execute(t, client.Request{Query: selectUsers + " SETTINGS read_scope = 'replica'"}); err == nil {
+			t.Errorf("node %s returned %s, expected a refusal", node.Name, result.Text())
+		}
+	}
+	f.waitForCommand("restore --void-missing", 0, "")
+	f.waitForCommand("salvage list", 2, "DELETE whose condition has been erased")
+	f.waitForCommand("salvage replay --all", 0, "")
+	f.erase(1, 2)
+	f.expectUsers("[2,3]")
+}
+
+// The abandoned generation has finished a delete of its own. It is correct that the table lacks the user 1, or refuses reads.
+func TestExpectedFailureReinstatedDeleteNeedsAbandonedCatalog(t *testing.T) {
+	t.Parallel()
+	f := startFixtureWithUsers(t)
+	f.interruptReinstatement("DELETE FROM events WHERE user_id = 9 SETTINGS mutations_sync = 2")
+	f.waitForCommand("restore --abandon-ddl", 0, "merges that can lack DELETE statements")
 	f.expectResult(selectUsers+" SETTINGS read_scope = 'replica'", "[1,2,3]")
 }
 

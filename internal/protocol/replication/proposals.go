@@ -152,6 +152,9 @@ func (g *Group) startRead(id uint64, read *Read) {
 	if read.ListsDetachedRows {
 		reply.DetachedRows = g.manifest.GetDetachedRows()
 	}
+	if read.ReturnsDefinition {
+		reply.Definition, reply.GenerationID = g.manifest.Definition, g.manifest.GenerationID
+	}
 	if read.ListsBacklogs {
 		reply.Backlogs, reply.DetachedQueuePartition = g.ListBacklogs(), insertqueue.FindDetachedPartition(g.manifest)
 	}

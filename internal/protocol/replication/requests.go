@@ -63,6 +63,8 @@ type Read struct {
 	ListsDetachedRows bool `cbor:",omitempty"`
 	// Streams, if not nil, asks for Reply.Streams.
 	Streams *stream.Selector `cbor:",omitempty"`
+	// ReturnsDefinition asks for Reply.Definition and Reply.GenerationID.
+	ReturnsDefinition bool `cbor:",omitempty"`
 	// ListsBacklogs asks for Reply.Backlogs.
 	ListsBacklogs bool `cbor:",omitempty"`
 }
@@ -136,6 +138,9 @@ type Reply struct {
 	LacksRebuiltRows bool `cbor:"126,keyasint,omitempty"`
 	// MayHaveDoubledRows is the result of that method of stream.Shard. It implies MayLackRows, whose mark says that a result can be wrong.
 	MayHaveDoubledRows bool `cbor:"127,keyasint,omitempty"`
+	// Definition and GenerationID are those of the manifest. A leader of 81409328 omits them.
+	Definition   []byte `cbor:"135,keyasint,omitempty"`
+	GenerationID uint64 `cbor:"136,keyasint,omitempty"`
 }
 
 // Submit starts request. Exactly one Reply with id follows.

@@ -31,6 +31,12 @@ func (c *Client) ReadVersion(ctx context.Context, group manifest.GroupID) (uint6
 	return reply.Version, err
 }
 
+// ReadDefinition returns the JSON of the table that group has logged, and its manifest.Summary.GenerationID.
+func (c *Client) ReadDefinition(ctx context.Context, group manifest.GroupID) (definition []byte, generationID uint64, err error) {
+	reply, err := c.call(ctx, group, replication.Request{Read: &replication.Read{IsVersionOnly: true, ReturnsDefinition: true}}, readRetryWindow)
+	return reply.Definition, reply.GenerationID, err
+}
+
 // ReadDetachedRows returns manifest.Manifest.GetDetachedRows of group.
 func (c *Client) ReadDetachedRows(ctx context.Context, group manifest.GroupID) (*manifest.DetachedRows, error) {
 	reply, err := c.call(ctx, group, replication.Request{Read: &replication.Read{IsVersionOnly: true, ListsDetachedRows: true}}, readRetryWindow)

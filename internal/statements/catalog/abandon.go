@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
@@ -74,6 +76,7 @@ func (c *Catalog) checkLoggedGeneration(ctx context.Context, state *ddl.State, c
 
 // forceGeneration continues the newest history that the nodes of o have, whatever can have followed it.
 func (r *restorer) forceGeneration(ctx context.Context, o consensus.Observation) error {
+	r.compareDeletesWithGroups(ctx)
 	proposal, err := r.planForcedEntry(ctx, o)
 	if err != nil {
 		return err
@@ -93,6 +96,50 @@ func (r *restorer) forceGeneration(ctx context.Context, o consensus.Observation)
 		r.trustedProcesses = append(r.trustedProcesses, report.Acceptor.ProcessID)
 	}
 	return errRestoreContinues
+}
+
+// compareDeletesWithGroups finds the deletes that a group has merged without, under a generation that the catalog lacks. The copies of that
+// generation can be lost, or an interrupted command can have replaced them. It skips a group without a leader, and runs once.
+func (r *restorer) compareDeletesWithGroups(ctx context.Context) {
+	if r.hasComparedDeletes {
+		return
+	}
+	r.hasComparedDeletes = true
+	state := r.GetState()
+	var groups []manifest.GroupID
+	for _, definition := range state.ListStoredTables() {
+		if slices.ContainsFunc(state.FindTableByUUID(definition.UUID).Deletes, func(d schema.Delete) bool { return d.Expiry == nil }) {
+			groups = append(groups, listGroups(state, []string{definition.UUID})...)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	foreign := make([]*schema.Table, len(groups))
+	for index, err := range wait.RunAll(maximumConcurrentCalls, len(groups), func(index int) error {
+		definition, generationID, err := r.config.Shards.ReadDefinition(ctx, groups[index])
+		if err != nil || generationID == 0 || slices.Contains(state.FindTableByUUID(groups[index].Table).GenerationIDs, generationID) {
+			return err
+		}
+		return json.Unmarshal(definition, &foreign[index])
+	}) {
+		if err != nil || foreign[index] == nil {
+			continue
+		}
+		descriptions, reopened := state.FindTableByUUID(groups[index].Table).ListDeletesMissingFrom(foreign[index].Deletes, r.config.FormatVersion.Get())
+		for _, description := range descriptions {
+			r.addLoss("in the log of shard %d, and not in the catalog: %s", groups[index].Shard, description)
+		}
+		r.addReopenedDeletes(reopened)
+	}
+}
+
+func (r *restorer) addReopenedDeletes(versions map[string]uint64) {
+	for uuid, version := range versions {
+		if r.reopenedDeletes == nil {
+			r.reopenedDeletes = map[string]uint64{}
+		}
+		r.reopenedDeletes[uuid] = min(cmp.Or(r.reopenedDeletes[uuid], version), version)
+	}
 }
 
 func (r *restorer) planForcedEntry(ctx context.Context, o consensus.Observation) (_ *consensus.Entry, err error) {
@@ -200,12 +247,7 @@ func (r *restorer) endDivergence(ctx context.Context, o consensus.Observation) e
 		for _, summary := range response.AbandonedDDL {
 			r.addLoss("on %s, and not in the history of %s: %s", reports[index].Node, request.Source, summary)
 		}
-		for uuid, version := range response.ReopenedDeletes {
-			if r.reopenedDeletes == nil {
-				r.reopenedDeletes = map[string]uint64{}
-			}
-			r.reopenedDeletes[uuid] = min(cmp.Or(r.reopenedDeletes[uuid], version), version)
-		}
+		r.addReopenedDeletes(response.ReopenedDeletes)
 		// Two histories of one generation have used the same table versions and column IDs.
 		if generation := reports[index].Position.Head.Generation; generation >= response.Head.Generation || len(response.ReopenedDeletes) > 0 {
 			r.minimumGeneration = max(r.minimumGeneration, generation+1, response.Head.Generation+1)

@@ -51,6 +51,7 @@ type Host interface {
 // Groups reaches the leader of any group. *shard.Client implements it.
 type Groups interface {
 	ReadVersion(ctx context.Context, group manifest.GroupID) (uint64, error)
+	ReadDefinition(ctx context.Context, group manifest.GroupID) (definition []byte, generationID uint64, err error)
 	ReadDetachedRows(ctx context.Context, group manifest.GroupID) (*manifest.DetachedRows, error)
 }
 

@@ -138,6 +138,12 @@ func (c *testCluster) ReadDetachedRows(_ context.Context, group manifest.GroupID
 	return c.getManifest(group).GetDetachedRows(), nil
 }
 
+func (c *testCluster) ReadDefinition(_ context.Context, group manifest.GroupID) ([]byte, uint64, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getManifest(group).Definition, c.getManifest(group).GenerationID, nil
+}
+
 // ReadVersion lets the group log the table of its first replica, as a leader does.
 func (c *testCluster) ReadVersion(_ context.Context, group manifest.GroupID) (uint64, error) {
 	c.mutex.Lock()

@@ -54,8 +54,9 @@ type restorer struct {
 	options shard.RestoreOptions
 	report  shard.RestoreReport
 	// minimumGeneration exceeds that of every history that has been given up.
-	minimumGeneration uint64
-	reopenedDeletes   map[string]uint64 // For the ddl.Change of the forced generation.
+	minimumGeneration  uint64
+	reopenedDeletes    map[string]uint64 // For the ddl.Change of the forced generation.
+	hasComparedDeletes bool
 	// forcedHead is the entry that this restore has forced, and trustedProcesses were running before it did.
 	forcedHead       consensus.Head
 	trustedProcesses []uint64

@@ -279,6 +279,10 @@ func (p *simulatedProcess) ReadVersion(ctx context.Context, id manifest.GroupID)
 }
 
 // ReadDetachedRows returns no ranges, because the simulated groups have no rows.
+func (p *simulatedProcess) ReadDefinition(context.Context, manifest.GroupID) ([]byte, uint64, error) {
+	return nil, 0, errors.New("the simulated groups log no definitions")
+}
+
 func (p *simulatedProcess) ReadDetachedRows(ctx context.Context, group manifest.GroupID) (*manifest.DetachedRows, error) {
 	version, err := p.ReadVersion(ctx, group)
 	return &manifest.DetachedRows{Version: version}, err

@@ -81,27 +81,51 @@ func (t *Table) reissueDeletes(reopenedVersion uint64) {
 func (s *State) ListDeletesToRepeat(abandoned *State, formatVersion clusterformat.Version) (descriptions []string, reopenedVersions map[string]uint64) {
 	reopenedVersions = map[string]uint64{}
 	for _, table := range s.ListTables() {
-		uuid := table.Definition.UUID
-		other := abandoned.FindTableByUUID(uuid)
-		// Each reopened delete enlarges the definition. One of the last suffices to keep a file from being served, unless they name other partitions.
-		firstReopenedIndex := len(table.Deletes) - len(table.Definition.Deletes.Pending) - maximumPendingDeletes
-		for index, d := range table.Deletes {
-			isSame := func(known schema.Delete) bool {
-				return known.Version == d.Version && known.ConditionID == d.ConditionID
-			}
-			if other == nil || d.Expiry != nil || slices.ContainsFunc(other.Deletes, isSame) {
-				continue
-			}
-			name := fmt.Sprintf("the DELETE FROM %s with mutation_id %010d", GetName(table.Definition), d.Version)
-			if formatVersion < clusterformat.Version5 || index < firstReopenedIndex && table.Definition.Deletes.HasEnded(d) {
-				descriptions = append(descriptions, fmt.Sprintf("(merges without %s, whose rows can stay; repeat that DELETE)", name))
-			} else if table.Definition.Deletes.HasEnded(d) {
-				descriptions = append(descriptions, fmt.Sprintf("(merges without %s, whose parts go to salvage; after their replay, repeat that DELETE)", name))
-				reopenedVersions[uuid] = cmp.Or(reopenedVersions[uuid], d.Version)
-			}
+		if other := abandoned.FindTableByUUID(table.Definition.UUID); other != nil {
+			descriptions = append(descriptions, table.listLackedDeletes(func(d schema.Delete) bool { return containsDelete(other.Deletes, d) }, formatVersion, reopenedVersions)...)
 		}
 	}
 	return descriptions, reopenedVersions
+}
+
+// ListDeletesMissingFrom is ListDeletesToRepeat for t alone, if only logged, the state in the log of a group, is left of the abandoned generation.
+// That tells which deletes the generation had, unless it has finished one of its own.
+func (t *Table) ListDeletesMissingFrom(logged schema.Deletes, formatVersion clusterformat.Version) (descriptions []string, reopenedVersions map[string]uint64) {
+	reopenedVersions = map[string]uint64{}
+	lastIndex := slices.IndexFunc(t.Deletes, func(d schema.Delete) bool {
+		return logged.FinishedVersion == d.Version || logged.FinishedVersion == d.GetRequiredVersion()
+	})
+	if lastIndex < 0 && logged.FinishedVersion != 0 {
+		return []string{fmt.Sprintf("(merges that can lack DELETE statements of %s; repeat those that an earlier --abandon-ddl has given up)", GetName(t.Definition))}, nil
+	}
+	return t.listLackedDeletes(func(d schema.Delete) bool {
+		return d.Version <= logged.FinishedVersion || containsDelete(logged.Pending, d)
+	}, formatVersion, reopenedVersions), reopenedVersions
+}
+
+func containsDelete(deletes []schema.Delete, d schema.Delete) bool {
+	return slices.ContainsFunc(deletes, func(known schema.Delete) bool {
+		return known.Version == d.Version && known.ConditionID == d.ConditionID
+	})
+}
+
+// listLackedDeletes describes the deletes of t for which isKnown is false, and adds the first one that has to be reopened to reopenedVersions.
+func (t *Table) listLackedDeletes(isKnown func(schema.Delete) bool, formatVersion clusterformat.Version, reopenedVersions map[string]uint64) (descriptions []string) {
+	// Each reopened delete enlarges the definition. One of the last suffices to keep a file from being served, unless they name other partitions.
+	uuid, firstReopenedIndex := t.Definition.UUID, len(t.Deletes)-len(t.Definition.Deletes.Pending)-maximumPendingDeletes
+	for index, d := range t.Deletes {
+		if d.Expiry != nil || isKnown(d) {
+			continue
+		}
+		name := fmt.Sprintf("the DELETE FROM %s with mutation_id %010d", GetName(t.Definition), d.Version)
+		if formatVersion < clusterformat.Version5 || index < firstReopenedIndex && t.Definition.Deletes.HasEnded(d) {
+			descriptions = append(descriptions, fmt.Sprintf("(merges without %s, whose rows can stay; repeat that DELETE)", name))
+		} else if t.Definition.Deletes.HasEnded(d) {
+			descriptions = append(descriptions, fmt.Sprintf("(merges without %s, whose parts go to salvage; after their replay, repeat that DELETE)", name))
+			reopenedVersions[uuid] = cmp.Or(reopenedVersions[uuid], d.Version)
+		}
+	}
+	return descriptions
 }
 
 // ResolveDeleteTarget returns the table from which action removes rows, if it names the qualified name.
