@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/node/server/admin"
 )
 
@@ -31,6 +32,8 @@ func newFinalizeCommand() *cobra.Command {
 				return err
 			}
 			switch {
+			case result.FormatVersion < clusterformat.Current:
+				return fmt.Errorf("the cluster has format version %d, expected %d: its nodes run an earlier release than this command", result.FormatVersion, clusterformat.Current)
 			case isJSON:
 				return printJSON(command.OutOrStdout(), result)
 			case result.PreviousFormatVersion == result.FormatVersion:

@@ -1,12 +1,15 @@
 package compatibility
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
@@ -63,4 +66,31 @@ func TestRowsAndTokensSurviveFinalization(t *testing.T) {
 		runStatements(t, cluster.Nodes[0], "SYSTEM START MERGES "+table, "OPTIMIZE TABLE "+table+" FINAL")
 		requireContent(0, 2)
 	})
+}
+
+// CRASH-949: the first node of the cluster file receives the command.
+func TestFinalizationThroughPreviousReleaseKeepsRollback(t *testing.T) {
+	t.Parallel()
+	released := clustertest.GetVersion4Binary(t)
+	cluster := clustertest.Start(t, localcluster.Options{Binary: released})
+	requireRefusal := func() {
+		t.Helper()
+		clustertest.WaitUntil(t, "the finalization is refused", func() error {
+			result := clustertest.RunCommand(t, "upgrade", "finalize", "--config", cluster.ConfigPath)
+			if result.ExitCode == 0 {
+				t.Fatalf("the finalization beside v0.4 has succeeded: %s", result.Stdout)
+			}
+			if !strings.Contains(result.Stderr, "an earlier release than") {
+				return errors.New(result.Stderr)
+			}
+			return nil
+		})
+	}
+	requireRefusal()
+	upgraded := cluster.Nodes[2]
+	upgraded.Command[0] = clustertest.GetBinary(t)
+	require.NoError(t, upgraded.Restart(t.Context()))
+	requireRefusal()
+	upgraded.Command[0] = released
+	require.NoError(t, upgraded.Restart(t.Context()))
 }

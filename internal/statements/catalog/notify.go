@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -104,7 +105,11 @@ func (c *Catalog) publish(ctx context.Context, head consensus.Head, shardCount i
 	cause = c.retry(ctx, time.Second, func(attemptContext context.Context) (cause error) {
 		errs := c.notifyNodes(attemptContext, head, waitForAll)
 		var shards []int
-		for index := range min(shardCount, len(errs)/topology.ReplicaCount) {
+		for index := range shardCount {
+			if index >= len(errs)/topology.ReplicaCount {
+				shards, cause = append(shards, index+1), fmt.Errorf("the cluster file of %s lacks shard %d", c.node.Name, index+1)
+				continue
+			}
 			shardErrors := errs[index*topology.ReplicaCount:][:topology.ReplicaCount]
 			if failures := slices.DeleteFunc(shardErrors, func(err error) bool { return err == nil }); len(failures) > 1 {
 				shards, cause = append(shards, index+1), failures[0]

@@ -78,6 +78,7 @@ var scenarios = []struct {
 	{"statement-is-abandoned", clusterSize{3, 3}, false, runStatementIsAbandoned},
 	{"new-voters", clusterSize{1, 3}, false, runNewVoters},
 	{"drop-without-last-shard", clusterSize{3, 3}, false, runDropWithoutLastShard},
+	{"drop-through-outdated-cluster-file", clusterSize{2, 3}, false, runDropThroughOutdatedClusterFile},
 	{"creator-dies", clusterSize{3, 3}, false, runCreatorDies},
 	{"wait-during-registry-outage", clusterSize{1, 1}, false, runWaitDuringRegistryOutage},
 	{"wait-fences-late-proposal", clusterSize{1, 1}, false, runWaitFencesLateProposal},
@@ -570,6 +571,23 @@ func runDropWithoutLastShard(s script) {
 	first, _, _ := s.start()
 	s.cutOff(outageTime, s.listReplicas(3)[:2]...)
 	s.execute(first, dropTableKind)
+}
+
+// WRONG-923: the node of the statement does not know the last shard of the table.
+func runDropThroughOutdatedClusterFile(s script) {
+	s.runUnlocked(s.startNodes)
+	s.advanceClock(statementTime)
+	outdated := s.nodes[0]
+	s.setShardCount(3)
+	for _, n := range s.nodes[1:] {
+		s.crashNode(n, time.Millisecond)
+		s.runUnlocked(func() { s.startNode(n) })
+	}
+	s.advanceClock(outageTime)
+	s.execute(s.nodes[1], createKind)
+	s.cutOff(outageTime, s.listReplicas(3)...)
+	s.execute(outdated, dropTableKind)
+	s.crashNode(outdated, time.Millisecond)
 }
 
 func runCreatorDies(s script) {

@@ -37,9 +37,19 @@ type FinalizeResponse struct {
 	FormatVersion         clusterformat.Version `json:"format_version"`
 }
 
-var excludePreviousReleaseMethod = peer.NewMethod[struct{}, struct{}]("admin.exclude_previous_release")
+type exclusionRequest struct {
+	// FormatVersion is the one that the caller is finalizing. v0.4 sends none.
+	FormatVersion clusterformat.Version `cbor:"1,keyasint"`
+}
 
-func (h *Handler) handleExcludePreviousRelease(context.Context, *struct{}) (*struct{}, error) {
+var excludePreviousReleaseMethod = peer.NewMethod[exclusionRequest, struct{}]("admin.exclude_previous_release")
+
+// handleExcludePreviousRelease refuses a caller of that release: it has not checked that all nodes run this one, so a rollback must stay possible.
+func (h *Handler) handleExcludePreviousRelease(_ context.Context, request *exclusionRequest) (*struct{}, error) {
+	if request.FormatVersion < clusterformat.Current {
+		return nil, errcode.New(errcode.BadArguments, "the node that has received the command runs an earlier release than %s, "+
+			"which can still be rolled back; upgrade every node first", h.config.NodeName)
+	}
 	return nil, h.config.Host.ExcludePreviousRelease()
 }
 
@@ -71,7 +81,7 @@ func (h *Handler) finalizeUpgrade(ctx context.Context, request FinalizeRequest) 
 		return nil, err
 	}
 	errs := wait.RunAll(reportConcurrency, len(nodes), func(index int) error {
-		_, err := excludePreviousReleaseMethod.Call(ctx, h.config.PeerClient, nodes[index], nil)
+		_, err := excludePreviousReleaseMethod.Call(ctx, h.config.PeerClient, nodes[index], &exclusionRequest{FormatVersion: clusterformat.Current})
 		return err
 	})
 	for index, failure := range errs {
