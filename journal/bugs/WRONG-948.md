@@ -2,10 +2,10 @@
 
 **Found by** a model that wrote none of the code, by reading, and then on real processes.
 
-**How it showed.** A view read the tuple field `price.net`. After ``ADD COLUMN `price.net` ``, its earlier rows had the default of that column. `MODIFY COLUMN` of a name with a backslash changed them too.
+**How it showed.** A view read the tuple field `price.net`. After ``ADD COLUMN `price.net` ``, its earlier rows had the default of that column. `MODIFY COLUMN` of a name with a backslash changed them too, and so did a further array of a `Nested` column that the view read whole.
 
 **Cause.** An archive precedes an `ALTER` only if the view reads a changed column. That check omitted added and dropped columns, and searched the formatted query for the name without its escapes.
 
-**Fix.** It searches for each escaped part of the name, and includes dotted names and tuples that appear or disappear. A false match only costs an archive.
+**Fix.** It searches for each escaped part of the name, and includes tuples and dotted names that appear or disappear, by their first part. A false match only costs an archive.
 
 **Test.** `TestChangeOfSourceKeepsEarlierRowsOfView`.

@@ -22,6 +22,7 @@ func TestCloneKeepsItsDeletesApart(t *testing.T) {
 		}
 	}
 	runStatements(f.Nodes[0], "CREATE TABLE people (id UInt8) ORDER BY id", "INSERT INTO people VALUES (1), (2), (3), (4)", "BACKUP TABLE people TO File('b')")
+	runStatements(f.Nodes[0], "CREATE TABLE equal (id UInt8) ORDER BY id", "INSERT INTO equal VALUES (1), (2), (3)")
 	directories, changePorts := f.copyNodes(), f.reserveNodePorts()
 	f.startNodes(f.Nodes...)
 	clone, stopClone := f.startCopies(f.writeConfig(func(changed *config.Config) { changePorts(changed); changed.CloneID = "staging" }), directories, "--clone")
@@ -35,5 +36,13 @@ func TestCloneKeepsItsDeletesApart(t *testing.T) {
 		if actual := node.MustExecuteWithRetries(t, client.Request{Query: "SELECT arraySort(groupArray(id)) FROM restored"}).Text(); actual != expected {
 			t.Errorf("the restored table has %s, expected %s", actual, expected)
 		}
+	}
+
+	// LOSS-925: equally many rows of one part are deleted at one version.
+	runStatements(clone, "DELETE FROM equal WHERE id = 2 SETTINGS mutations_sync = 2")
+	runStatements(f.Nodes[0], "DELETE FROM equal WHERE id = 1 SETTINGS mutations_sync = 2", "BACKUP TABLE equal TO File('base')")
+	runStatements(clone, "BACKUP TABLE equal TO File('increment') SETTINGS base_backup = File('base')", "RESTORE TABLE equal AS copy FROM File('increment')")
+	if actual := clone.MustExecuteWithRetries(t, client.Request{Query: "SELECT arraySort(groupArray(id)) FROM copy"}).Text(); actual != "[1,3]" {
+		t.Errorf("the incremental backup of the clone has %s, expected [1,3]", actual)
 	}
 }

@@ -56,6 +56,7 @@ func TestChangeOfSourceKeepsEarlierRowsOfView(t *testing.T) {
 	for index, c := range []struct{ columns, selected, values, command, expected string }{
 		{"price Tuple(net UInt32)", "price.net", "tuple(5)", "ADD COLUMN `price.net` UInt32 DEFAULT 99", "5"},
 		{"price Tuple(net UInt32), `price.net` UInt32", "price.net", "tuple(5), 7", "DROP COLUMN `price.net`", "7"},
+		{"items Nested(id UInt32)", "toString(items)", "[7]", "ADD COLUMN items.price Array(UInt32)", "[(7)]"},
 		{"`a\\\\b` UInt32", "hex(`a\\\\b`)", "4", "MODIFY COLUMN `a\\\\b` Float64", "04"},
 	} {
 		runAll(t, node, fmt.Sprintf("CREATE TABLE source%d (id UInt32, %s) ENGINE = MergeTree ORDER BY id", index, c.columns),

@@ -43,6 +43,8 @@ func (x *execution) runBackupCommand(ctx context.Context, statement *sql.AlterTa
 		if _, err := x.config.Catalog.ConfirmAfterError(ctx, errors.New("its version of the table is current")); err != nil {
 			return err
 		}
+	} else if _, err := x.resolveCurrentTable(ctx, statement.Table); err != nil { // Missed DDL can have changed the table of the name, its views or its shards.
+		return err
 	}
 	table, partitionID, err := x.resolvePartition(ctx, statement.Table, command.Partition)
 	if err != nil {

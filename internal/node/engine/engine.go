@@ -101,7 +101,7 @@ func New(config Config) *Engine {
 	e.executor = query.New(query.Config{
 		Topology: config.Topology, NodeName: config.NodeName, PeerClient: config.PeerClient, PeerServer: config.PeerServer,
 		Tables: tableResolver{e}, OpenSnapshot: config.Host.OpenSnapshot, Queue: config.Host, MemoryLimitBytes: config.QueryMemoryLimitBytes,
-		FindFasterReplica: config.Host.FindFasterReplica, ListSyncedReplicas: config.Host.ListSyncedReplicas,
+		ConfirmNamedQuery: e.confirmNamedQuery, FindFasterReplica: config.Host.FindFasterReplica, ListSyncedReplicas: config.Host.ListSyncedReplicas,
 		Disk: config.QueryDisk, Projections: config.Projections, RunFragment: e.runFragment, FormatVersion: config.Host.GetFormatVersion,
 	})
 	e.viewMemory = e.GetQueryMemory().NewGuaranteedShare()

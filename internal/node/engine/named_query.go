@@ -24,6 +24,22 @@ func findNamedQuery(state *ddl.State, name sql.TableName) *schema.Table {
 	return nil
 }
 
+// confirmNamedQuery implements query.Config.ConfirmNamedQuery. The read fence of any stored table that definition reads already does that.
+func (e *Engine) confirmNamedQuery(ctx context.Context, name sql.TableName, definition *schema.Table) error {
+	state := e.config.Catalog.GetState()
+	if definition == findInformationView(name) || state.ReadsStoredTable(definition) {
+		return nil
+	}
+	state, err := e.config.Catalog.ConfirmAfterError(ctx, errcode.New(errcode.MetadataMismatch, "it has the definition of %s", name))
+	if err != nil {
+		return err
+	}
+	if current := findNamedQuery(state, name); current == nil || current.UUID != definition.UUID {
+		return errcode.New(errcode.MetadataMismatch, "%s has been replaced; retry the query", name)
+	}
+	return nil
+}
+
 // isNameTaken reports whether a confirmed catalog has a table with the name. The columns that a statement then derives from a query are current.
 func (x *execution) isNameTaken(ctx context.Context, name sql.TableName) (bool, error) {
 	name = x.qualify(name)

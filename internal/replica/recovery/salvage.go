@@ -138,7 +138,7 @@ func (p *salvagePass) salvagePendingFiles(ctx context.Context) error {
 		return err
 	}
 	if p.isStagingTable() {
-		return p.discardFiles(names)
+		return p.discardRestoredFiles(ctx, names)
 	}
 	var files []*replay.File
 	for _, name := range names {
@@ -211,9 +211,20 @@ func (p *salvagePass) isStagingTable() bool {
 	return p.table.Restored != nil && !slices.ContainsFunc(p.history.Table.Operations, func(o manifest.PartitionOperation) bool { return o.Kind == manifest.IndexParts })
 }
 
-func (p *salvagePass) discardFiles(names []string) (err error) {
+// discardRestoredFiles holds each file with an insert that no backup has. It has followed a publication that a forced catalog has given up.
+func (p *salvagePass) discardRestoredFiles(ctx context.Context, names []string) (err error) {
 	for _, name := range names {
-		err = errors.Join(err, p.FS.Remove(p.FS.PathJoin(p.SalvageDirectory, name)))
+		file, fileError := p.openFile(ctx, p.FS.PathJoin(p.SalvageDirectory, name))
+		switch {
+		case part.IsDamagedContent(fileError):
+			fileError = p.keepFile(file, replay.Broken)
+		case fileError != nil:
+		case file.GetVersion() > p.table.Restored.Version:
+			fileError = p.keepFile(file, replay.Undated)
+		default:
+			fileError = p.FS.Remove(file.Name)
+		}
+		err = errors.Join(err, fileError)
 	}
 	p.Logger.Info("salvage has removed the files of an unfinished RESTORE, whose backup has their rows", "files", len(names))
 	return errors.Join(err, durable.SyncDirectory(p.FS, p.SalvageDirectory))

@@ -366,6 +366,7 @@ func (c *creation) createUploadRequest(table *schema.Table, shard int, partition
 	if c.base != nil {
 		if earlier := c.base.findTable(table.UUID); earlier != nil && shard <= len(earlier.ShardDirectories) {
 			request.BasePath, request.BaseDirectory = c.root.BasePath, earlier.ShardDirectories[shard-1]
+			request.HasForeignBase = c.root.ClusterFormatVersion != 0 && earlier.Horizon.ClusterID != c.getClusterID()
 		}
 	}
 	return request

@@ -271,7 +271,7 @@ func (s *Service) DropAbandonedTables(ctx context.Context) {
 			continue
 		}
 		dropContext, cancel := context.WithTimeout(ctx, cleanupTimeout)
-		err := s.Catalog.Execute(dropContext, &sql.DropTable{Tables: names, IfExists: true}, "")
+		err := s.Catalog.Execute(dropContext, &ddl.DropStagingTables{Names: names}, "")
 		cancel()
 		if s.Host.ReportNodeWork(stagingDropWork, err); err != nil && ctx.Err() == nil {
 			s.Logger.Warn(stagingDropWork.Effect, "tables", fmt.Sprint(names), "error", err)

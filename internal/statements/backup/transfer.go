@@ -40,6 +40,8 @@ type transferRequest struct {
 	PartitionIDs                 []string
 	// BasePath and BaseDirectory, if not empty, name the shardList of the base of an upload.
 	BasePath, BaseDirectory string
+	// HasForeignBase says that another cluster can have made the base. It needs cluster format version 5.
+	HasForeignBase bool `cbor:",omitempty"`
 	// SourceUUID is the table from which a load has its files, and DeleteKeys names the records of the deletes that it applies.
 	SourceUUID string
 	DeleteKeys []string

@@ -112,6 +112,9 @@ func (t *transfer) readBaseParts(ctx context.Context) (map[partIdentity]storedPa
 	}
 	parts := make(map[partIdentity]storedPart, len(list.Parts))
 	for _, stored := range list.Parts {
+		if t.HasForeignBase && stored.DeletedRowCount > 0 { // The version and the count of deleted rows identify them only within one cluster.
+			continue
+		}
 		stored.BackupPath, stored.IsArchived = cmp.Or(stored.BackupPath, t.BasePath), false
 		parts[stored.partIdentity] = stored
 	}

@@ -186,6 +186,10 @@ func (d *distribution) run(ctx context.Context) error {
 	if err := d.waitForOwnQueue(ctx); err != nil {
 		return err
 	}
+	if source := d.fragment.Source; source.Table != nil && source.Scope == plan.ThisNode && d.node.Shard > source.Table.ShardCount {
+		source.Scope = plan.OneReplicaPerShard // No group of this node can tell that it has missed ADD SHARDS.
+		return d.checkVersion(ctx, source, 0)
+	}
 	d.queueCheck, d.isWhole = d.newQueueCheck(), !d.canUseRelays()
 	var targets []*target
 	var err error

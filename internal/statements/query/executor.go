@@ -49,6 +49,8 @@ type Config struct {
 	PeerClient *peer.Client
 	PeerServer *peer.Server // New registers the handlers of the executor.
 	Tables     Tables
+	// ConfirmNamedQuery, if not nil, is VirtualTable.ConfirmFields for the definition of a plain view or a dictionary.
+	ConfirmNamedQuery func(ctx context.Context, name sql.TableName, definition *schema.Table) error
 	// OpenSnapshot returns the parts of this node's shard.
 	OpenSnapshot func(ctx context.Context, tableUUID string, options part.ReadOptions) (*part.Snapshot, error)
 	Projections  *projection.Store // Optional.

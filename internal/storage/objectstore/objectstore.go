@@ -128,7 +128,7 @@ func (s *Store) describeError(ctx context.Context, key string, err error) error 
 	case isTransientStatus(status) || isUploadLost(err): // The library takes 409 for a failed precondition, although nothing is stored.
 	case gcerrors.Code(err) == gcerrors.NotFound && !strings.Contains(err.Error(), "NoSuchBucket") && status != http.StatusMovedPermanently:
 		return errcode.New(errcode.BackupEntryNotFound, "object %s of backup destination %s %w", key, s.Name, ErrNotFound)
-	case gcerrors.Code(err) == gcerrors.FailedPrecondition:
+	case gcerrors.Code(err) == gcerrors.FailedPrecondition || errors.Is(err, fs.ErrExist):
 		return errcode.New(errcode.BackupAlreadyExists, "object %s of backup destination %s %w", key, s.Name, ErrExists)
 	case errors.Is(err, fs.ErrPermission) || status == http.StatusForbidden:
 		code = errcode.AccessDenied
@@ -186,10 +186,18 @@ func (s *Store) writeOnce(ctx context.Context, bucket *blob.Bucket, key string, 
 	} else if err = write(&syncingWriter{output: writer, file: file}); err == nil {
 		err = file.Sync()
 	}
-	if err != nil {
-		abort()
+	isLinked := false
+	if err == nil && file != nil && isExclusive { // The library checks for the key before its rename, which is not atomic.
+		err = os.Link(file.Name(), filepath.Join(s.Directory, key))
+		isLinked = err == nil
+	}
+	if err != nil || isLinked {
+		abort() // This removes the temporary file.
 	}
 	closeError := writer.Close()
+	if isLinked {
+		closeError = nil
+	}
 	if getHTTPStatus(closeError) != 0 { // write has only seen the end of its pipe.
 		return closeError
 	}

@@ -95,22 +95,35 @@ func defineDictionaryColumns(table *schema.Table, hasComplexKey bool) error {
 // fenceQuerySources makes the stored tables that table reads, if it is a view or a dictionary, refuse the queries that were planned before
 // the change. isVisited holds the names that have been handled.
 func (p *planner) fenceQuerySources(table *schema.Table, isVisited map[sql.TableName]bool) {
+	p.state.visitQuerySources(table, isVisited, func(stored *schema.Table) {
+		if changed := p.changeTable(stored.UUID); changed != nil {
+			changed.Definition.ReadFenceVersion = changed.Definition.Version
+		}
+	})
+}
+
+func (s *State) visitQuerySources(table *schema.Table, isVisited map[sql.TableName]bool, visit func(stored *schema.Table)) {
 	if table.NamedQuery == nil {
 		return
 	}
 	for _, read := range table.NamedQuery.ReadNames {
 		name := sql.TableName{Database: read[0], Name: read[1]}
-		if isVisited[name] || p.state.FindTable(name) == nil {
+		if isVisited[name] || s.FindTable(name) == nil {
 			continue
 		}
 		isVisited[name] = true
-		p.fenceQuerySources(p.state.FindTable(name).Definition, isVisited)
-		if stored, err := p.state.Resolve(name); err == nil {
-			if changed := p.changeTable(stored.UUID); changed != nil {
-				changed.Definition.ReadFenceVersion = changed.Definition.Version
-			}
+		s.visitQuerySources(s.FindTable(name).Definition, isVisited, visit)
+		if stored, err := s.Resolve(name); err == nil {
+			visit(stored)
 		}
 	}
+}
+
+// ReadsStoredTable reports whether fenceQuerySources finds a table for a view or a dictionary.
+func (s *State) ReadsStoredTable(table *schema.Table) bool {
+	isFound := false
+	s.visitQuerySources(table, map[sql.TableName]bool{}, func(*schema.Table) { isFound = true })
+	return isFound
 }
 
 func newNamedQueryError(table *schema.Table) error {

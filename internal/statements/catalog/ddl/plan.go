@@ -102,6 +102,8 @@ func Plan(state *State, request Request) (Entry, error) {
 		err = p.recordCopiedSources(statement)
 	case *StageRestore:
 		err = p.stageRestore(statement)
+	case *DropStagingTables:
+		err = p.dropStagingTables(statement)
 	case *PlaceStreams:
 		err = p.placeStreams(statement)
 	case *PublishRestore:

@@ -32,6 +32,12 @@ type PlaceStreams struct {
 	Operations []stream.Operation
 }
 
+// DropStagingTables is the statement that removes what a RESTORE has not published.
+type DropStagingTables struct {
+	sql.Options
+	Names []sql.TableName
+}
+
 // PublishRestore is the statement that ends a RESTORE. It creates those of Databases that do not exist.
 type PublishRestore struct {
 	sql.Options
@@ -109,6 +115,17 @@ func (p *planner) placeStreams(statement *PlaceStreams) error {
 	p.change.Streams = p.editTable(staged.UUID).newStreamChange(statement.Operations)
 	p.describeEffect("(the streams of %s have the shards of the backup)", statement.Name)
 	return nil
+}
+
+// dropStagingTables keeps a table that has lived through a forced generation. That can have given up its publication, and its later inserts are saved rows.
+func (p *planner) dropStagingTables(statement *DropStagingTables) error {
+	for _, name := range statement.Names {
+		if table := p.state.FindTable(name); table != nil && table.GenerationIDs != nil {
+			return errcode.New(errcode.CannotRestoreTable, "table %s can have saved inserts, because `lodestone restore --abandon-ddl` can have given up the end of its RESTORE; "+
+				"copy the rows that you need with INSERT ... SELECT, and drop it", name)
+		}
+	}
+	return p.dropTables(&sql.DropTable{Tables: statement.Names, IfExists: true})
 }
 
 // restoredObjects holds the new records of a PublishRestore.

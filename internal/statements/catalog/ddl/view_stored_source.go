@@ -114,10 +114,11 @@ func (p *planner) keepDerivedRows(rollup schema.Rollup, source, altered, previou
 			p.redefinedRollups = append(p.redefinedRollups, rollup)
 		}
 	}
-	// A dotted name can select a column, or a field of a tuple, so a column that appears or disappears can change its meaning.
+	// A name can select a column, a field of a tuple, or all arrays of a Nested column, so one that appears or disappears can change its meaning.
 	for _, c := range slices.Concat(ListVisibleColumns(altered), ListVisibleColumns(previous)) {
-		isDotted := strings.Contains(c.Name, ".") || c.Type.Kind == column.KindTuple
-		if altered.IsRollupSource() && isDotted && (altered.FindColumn(c.Name) == nil || previous.FindColumn(c.Name) == nil) && canReadName(rollup.Query, c.Name) {
+		prefix, _, isDotted := strings.Cut(c.Name, ".")
+		isDotted = isDotted || c.Type.Kind == column.KindTuple
+		if altered.IsRollupSource() && isDotted && (altered.FindColumn(c.Name) == nil || previous.FindColumn(c.Name) == nil) && canReadName(rollup.Query, prefix) {
 			if canFail && !couldFail {
 				return errcode.New(errcode.IllegalColumn, "a saved row could make it fail after the change of column %q", c.Name)
 			}
