@@ -109,6 +109,11 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-567](LOSS-567.md): A TTL expires a row whose default has exceeded the limits
 - [LOSS-811](LOSS-811.md): A `read-write` user could give up the messages of a Kafka view
 - [LOSS-870](LOSS-870.md): A moved stream hid its lost start
+- [LOSS-921](LOSS-921.md): Two concurrent backups to one path of a directory could both succeed
+- [LOSS-922](LOSS-922.md): FREEZE on a node that had missed DDL made an incomplete backup
+- [LOSS-925](LOSS-925.md): The incremental backup of a clone took a file with the deletes of its original
+- [LOSS-946](LOSS-946.md): DROP VIEW beside inserts removed rows that queries had returned
+- [LOSS-947](LOSS-947.md): A forced catalog that gave up the end of a RESTORE deleted later inserts
 
 ## Doubled rows and wrong answers
 
@@ -223,6 +228,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-206](WRONG-206.md): Results that lacked rows after a forced restore were not marked
 - [WRONG-207](WRONG-207.md): An old disk replayed a discarded insert
 - [WRONG-209](WRONG-209.md): A retry without a token was doubled after MODIFY COLUMN
+- [WRONG-210](WRONG-210.md): A retry with a token was stored again after EXCHANGE or RENAME
 - [WRONG-211](WRONG-211.md): Two shards stored the same offsets, and results had no mark
 - [WRONG-213](WRONG-213.md): An insert of unknown outcome appeared hours later
 - [WRONG-214](WRONG-214.md): A leader of v0.3 forced a restore without asking
@@ -286,8 +292,15 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-895](WRONG-895.md): A lagging node read a stored table as the Null table that had its name
 - [WRONG-910](WRONG-910.md): Two backups loaded an insert and its retry of uncertain age
 - [WRONG-911](WRONG-911.md): Further replacements by a restored copy returned deleted rows
-- [WRONG-913](WRONG-913.md): A table that was not restored returns deleted rows when it replaces another
-- [WRONG-943](WRONG-943.md): A stale read of an old disk counts a resent batch twice
+- [WRONG-913](WRONG-913.md): A table that was not restored returned deleted rows when it replaced another
+- [WRONG-923](WRONG-923.md): A node with an outdated cluster file reported a drop too early
+- [WRONG-924](WRONG-924.md): A node that had missed its replacement read an old view of constants
+- [WRONG-926](WRONG-926.md): A node that had missed ADD SHARDS read no rows of its own replica
+- [WRONG-943](WRONG-943.md): A stale read of an old disk counted a resent batch twice
+- [WRONG-948](WRONG-948.md): An ALTER of the source changed earlier rows of a view, for unusual names
+- [WRONG-990](WRONG-990.md): -MergeState ignored its level
+- [WRONG-991](WRONG-991.md): SQL kept a backslash before a control character
+- [WRONG-992](WRONG-992.md): An Enum label in a type string loses the backslash of an unusual escape
 
 ## Crashes and failed guards
 
@@ -315,6 +328,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [CRASH-20](CRASH-20.md): A node with a staged file did not start
 - [CRASH-21](CRASH-21.md): A candidate that counted as empty cut its applied entries
 - [CRASH-22](CRASH-22.md): `ATTACH BACKUP` crashed a node whose cluster file lacked a shard
+- [CRASH-200](CRASH-200.md): A clone with the original's host names ended the original's nodes
 - [CRASH-202](CRASH-202.md): Values remain on the disks after an erasure is done
 - [CRASH-203](CRASH-203.md): The memory of a query far exceeds its account
 - [CRASH-300](CRASH-300.md): Unfinished deletes exhausted the memory of all replicas
@@ -331,6 +345,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [CRASH-816](CRASH-816.md): A paused replica kept the condition of a failed `DELETE`, unreported
 - [CRASH-817](CRASH-817.md): The log and the status kept a value of an erased row
 - [CRASH-819](CRASH-819.md): On a very small disk, the journal had no space for a flush
+- [CRASH-945](CRASH-945.md): After one failed unlink, the states of a projection stayed until a restart
+- [CRASH-949](CRASH-949.md): A finalization through a node of v0.4 ended the rollback
 
 ## Work that stopped
 
@@ -501,6 +517,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-912](OTHER-912.md): The check of copied positions refused the asterisk of another table
 - [OTHER-920](OTHER-920.md): `SYSTEM SYNC REPLICA` failed for files that were held for a moment
 - [OTHER-944](OTHER-944.md): The end of a delete interrupts ATTACH BACKUP
+- [OTHER-960](OTHER-960.md): A file of an old disk was held although the table had its rows, detached
 
 ## Faulty checks
 
