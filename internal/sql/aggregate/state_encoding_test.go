@@ -107,3 +107,13 @@ func FuzzEncodedState(f *testing.F) {
 		}
 	})
 }
+
+// WRONG-994. It is correct that the type is AggregateFunction(sum, UInt64), whose result for no rows is 0.
+func TestExpectedFailureStateIfKeepsNullableArgument(t *testing.T) {
+	const expected = "AggregateFunction(sum, Nullable(UInt64))"
+	argumentType, err := column.ParseType("Nullable(UInt64)")
+	require.NoError(t, err)
+	if actual := resolveFunction(t, "sumStateIf", nil, argumentType, column.UInt8).ResultType.String(); actual != expected {
+		t.Errorf("type %s, expected %s", actual, expected)
+	}
+}
