@@ -58,3 +58,24 @@ func TestLoneReplicaAnswersOnceAnotherShardLacksItsRegistry(t *testing.T) {
 	require.NoError(t, err)
 	f.requireStaleResult(f.node, statement, fmt.Sprint(2*insertCount))
 }
+
+// Only the added nodes, which its cluster file lacks, can give the lone replica the entries that the catalog's key names.
+func TestLoneReplicaThatMissedJoinAnswersWithoutRegistry(t *testing.T) {
+	const insertCount = 5
+	f := startFixture(t, localcluster.Options{})
+	f.insertRange("events", 0, insertCount)
+	f.query("SYSTEM SYNC REPLICA ON CLUSTER '{cluster}' events")
+	f.keepClusterFile()
+	replicas := f.ListReplicas(1)
+	replicas[2].Kill()
+	f.query("CREATE DATABASE earlier")
+	f.GrowTo(t, 2)
+	f.query("CREATE DATABASE later")
+	clustertest.KillNodes(replicas[:2]...)
+	clustertest.StartNodes(t, replicas[2])
+	replicas[2].WaitForResult(t, "SELECT count() FROM system.databases WHERE name IN ('earlier', 'later')", "2")
+	f.wipeRegistry()
+	for _, node := range []*clustertest.Node{replicas[2], f.ListReplicas(2)[0]} {
+		f.requireStaleResult(node, "SELECT count() FROM events", fmt.Sprint(2*insertCount))
+	}
+}

@@ -34,6 +34,7 @@ func (c *Catalog) checkAndRepair(ctx context.Context) error {
 		return err
 	}
 	c.isBlocked.Store(o.CheckWritable() != nil || o.CheckDivergence() != nil)
+	c.sendMissedEntries(ctx, o)
 	if len(o.History) == 0 {
 		// The first entry needs reports of all shards, which one node collects.
 		if len(o.Reports) == 0 || o.Reports[0].Node != c.node.Name {

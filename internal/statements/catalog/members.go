@@ -12,6 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/protocol/membership"
+	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
@@ -43,6 +44,25 @@ func (c *Catalog) JoinCluster(ctx context.Context) {
 		if knownCount > 0 && knownCount < c.node.Shard {
 			if err := c.recordShards(ctx, knownCount); err != nil && attempt%20 == 0 {
 				c.config.Logger.Info("this shard has not joined the cluster yet", "error", err)
+			}
+		}
+	}
+}
+
+// sendMissedEntries sends the next entries to each reporter that does not know this node's shard. It was down when the shard joined,
+// and cannot fetch that record while the nodes that it knows are down.
+func (c *Catalog) sendMissedEntries(ctx context.Context, o consensus.Observation) {
+	const maxEntryCount = 16 // For one check.
+	for _, report := range o.Reports {
+		head := report.Position.Head
+		node, isKnown := c.config.Topology.FindNode(report.Node)
+		if !isKnown || report.ShardCount >= c.node.Shard || head.Index == 0 || !o.History.Contains(head) {
+			continue
+		}
+		missed := o.History[head.Index:]
+		for _, entry := range missed[:min(len(missed), maxEntryCount)] {
+			if errors.Join(c.notifySelectedNodes(ctx, []topology.Node{node}, entry.Head, true)...) != nil {
+				break
 			}
 		}
 	}
