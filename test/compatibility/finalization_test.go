@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
-	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
