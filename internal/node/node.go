@@ -266,7 +266,8 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	var statements *engine.Engine // Set before the first insert.
 	inserts, err := ingest.New(ingest.Config{NodeName: n.Name, Shard: n.own.Shard, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards, Streams: shards,
 		ReadShardSize: shards.ReadSize, LookUpFormerHomes: shards.LookUpFormerHomes, QueueShards: shards, CheckHead: n.host.CheckHead,
-		FormatVersion: n.host.GetFormatVersion, FindTable: findTable, Catalog: tables, MayHaveOlderInserts: n.host.MayHaveOlderInserts(), ApplyDiskReserve: n.host.ApplyDiskReserve,
+		FormatVersion: n.host.GetFormatVersion, FindTable: findTable, Catalog: tables, MayHaveOlderInserts: n.host.MayHaveOlderInserts(),
+		ApplyDiskReserve: n.host.ApplyDiskReserve, ApplyJournalReserve: n.host.ApplyJournalReserve,
 		SpillDirectory: filepath.Join(n.DataDirectory, "tmp", "ingest"), RepeatRemoval: n.host.RepeatRemoval, CheckViews: view.CheckRows, MemoryBytes: budget.ingestBytes,
 		ListPredecessors: func(table *schema.Table, listPartitionIDs func() []string, unixTime int64) []*schema.Table {
 			return tables.GetState().ListPredecessors(table, listPartitionIDs, unixTime)

@@ -193,6 +193,9 @@ func (h *Host) ImportPart(ctx context.Context, request ImportRequest) error {
 			PartitionIDs: []string{request.Expected.PartitionID}, IsThrottled: true,
 			Build: func(ctx context.Context, _ []shard.Selection) (_ []shard.Part, _ func(), err error) {
 				if built == nil {
+					if err := h.budget.CheckSpaceForRestore(request.Expected.SizeBytes); err != nil {
+						return nil, nil, err
+					}
 					var output vfs.File
 					if output, remove, err = g.createTemporaryFile(request.Expected.SizeBytes); err == nil {
 						built, err = g.buildImportedPart(ctx, request, output)

@@ -62,6 +62,9 @@ func (h *Host) ApplyDiskReserve(file vfs.File) vfs.File {
 	return spillFile{File: h.budget.WrapInsertFile(file), probe: &h.storageProbe}
 }
 
+// ApplyJournalReserve returns file with writes that fail once they would use the space that merges may not.
+func (h *Host) ApplyJournalReserve(file vfs.File) vfs.File { return h.budget.WrapDeliveryFile(file) }
+
 func (f spillFile) Write(data []byte) (int, error) {
 	writtenBytes, err := f.File.Write(data)
 	if err != nil {

@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/node/server/admin"
@@ -49,6 +53,37 @@ func (f *fixture) moveToSmallDisks() error {
 	return nil
 }
 
+func startFixtureOnSmallDisks(t *testing.T, options localcluster.Options) *fixture {
+	t.Helper()
+	f := startFixture(t, options)
+	if err := f.moveToSmallDisks(); err != nil {
+		t.Skipf("this user cannot mount a tmpfs: %v", err)
+	}
+	return f
+}
+
+// getFillerPath returns the path of a file on the small disk of node.
+func getFillerPath(node *clustertest.Node) string {
+	return fmt.Sprintf("/proc/%d/root%s/filler", node.GetPID(), node.DataDirectory)
+}
+
+// limitFreeSpace leaves freeBytes on the small disks of nodes, until release is called.
+func (f *fixture) limitFreeSpace(freeBytes uint64, nodes ...*clustertest.Node) (release func()) {
+	f.t.Helper()
+	for _, node := range nodes {
+		usage, err := vfs.Default.GetDiskUsage(filepath.Dir(getFillerPath(node)))
+		if err != nil || usage.TotalBytes != smallDiskBytes {
+			f.t.Fatalf("the disk of %s has %d bytes and error %v, expected %d", node.Name, usage.TotalBytes, err, smallDiskBytes)
+		}
+		require.NoError(f.t, os.WriteFile(getFillerPath(node), make([]byte, usage.AvailBytes-freeBytes), 0o600))
+	}
+	return func() {
+		for _, node := range nodes {
+			require.NoError(f.t, os.Remove(getFillerPath(node)))
+		}
+	}
+}
+
 // fillDisks inserts into the even partition until the shard refuses an insert for lack of space.
 func (f *fixture) fillDisks() {
 	f.t.Helper()
@@ -71,12 +106,8 @@ func (f *fixture) fillDisks() {
 // Another program takes the last byte of one node's disk, including the journal's reserve.
 func TestDiskFilledByAnotherProgram(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Options{})
-	if err := f.moveToSmallDisks(); err != nil {
-		t.Skipf("this user cannot mount a tmpfs: %v", err)
-	}
-	full := f.Nodes[0]
-	path := fmt.Sprintf("/proc/%d/root%s/filler", full.GetPID(), full.DataDirectory)
+	f := startFixtureOnSmallDisks(t, localcluster.Options{})
+	path := getFillerPath(f.Nodes[0])
 	if err := os.WriteFile(path, make([]byte, smallDiskBytes), 0o600); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("write of %d bytes: error %v, expected ENOSPC", smallDiskBytes, err)
 	}

@@ -172,7 +172,7 @@ func (e *Engine) writeArchiveSlice(ctx context.Context, target *schema.Table, re
 
 func (e *Engine) insertArchive(ctx context.Context, target *schema.Table, read plan.ArchiveRead, token string) error {
 	insert, err := e.config.Ingest.Begin(ctx, target, ingest.Options{
-		Token: token, ShardID: e.node.Shard, IsUnordered: true, Deduplicate: true, SkipsRanges: true,
+		Token: token, ShardID: e.node.Shard, IsUnordered: true, Deduplicate: true, SkipsRanges: true, UsesMergeReserve: true,
 		// After the archive has finished, a drop can make the target forget the token. So this attempt ends with its version.
 		ResolveAgain: func(context.Context, error) (*schema.Table, error) { return target, nil },
 	})

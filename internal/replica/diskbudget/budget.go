@@ -54,9 +54,11 @@ type Budget struct {
 	mutex          sync.Mutex
 	reservedBytes  uint64
 	reservedInodes uint64
-	windowStart    time.Time
-	windowBytes    uint64
-	bulkIngestAt   time.Time
+	// unfinishedBytes were written under the reservations that are not released. A merge frees about as much when it ends.
+	unfinishedBytes uint64
+	windowStart     time.Time
+	windowBytes     uint64
+	bulkIngestAt    time.Time
 }
 
 // New returns the budget of the disk of directory. A fetchBytesPerSecond of 0 means no cap.
@@ -88,13 +90,16 @@ type Reservation struct {
 	// budget.mutex guards the fields below. The inodes stay claimed until the release.
 	remainingBytes, inodeCount uint64
 	writtenBytes, refusedBytes uint64
+	isReleased                 bool
 }
 
 // consumeBytes ends the claim on byteCount written bytes, because the file system counts them from now on.
 func (r *Reservation) consumeBytes(byteCount uint64) {
 	r.budget.mutex.Lock()
 	defer r.budget.mutex.Unlock()
-	r.writtenBytes += byteCount
+	if r.writtenBytes += byteCount; !r.isReleased {
+		r.budget.unfinishedBytes += byteCount
+	}
 	byteCount = min(byteCount, r.remainingBytes)
 	r.remainingBytes -= byteCount
 	r.budget.reservedBytes -= byteCount
@@ -130,7 +135,10 @@ func (r *Reservation) Release() {
 	defer r.budget.mutex.Unlock()
 	r.budget.reservedBytes -= r.remainingBytes
 	r.budget.reservedInodes -= r.inodeCount
-	r.remainingBytes, r.inodeCount = 0, 0
+	if !r.isReleased {
+		r.budget.unfinishedBytes -= r.writtenBytes
+	}
+	r.remainingBytes, r.inodeCount, r.isReleased = 0, 0, true
 }
 
 // reservedFile is a file whose writes consume a reservation.

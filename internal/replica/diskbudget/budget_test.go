@@ -109,3 +109,30 @@ func TestJournalOfSmallDiskHasSpaceForFlush(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreIgnoresOnlySpaceOfUnfinishedWrites(t *testing.T) {
+	const totalBytes, spareBytes, outputBytes = 1 << 40, 1000, 800
+	filesystem := vfs.NewMem()
+	budget := New(filesystem, "", "node", 0)
+	setSpareBytes := func(sizeBytes uint64) {
+		filesystem.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: GetReservedBytes(totalBytes) + maxInsertHeadroomBytes + sizeBytes, TotalBytes: totalBytes})
+	}
+	checkLimit := func(description string, limitBytes uint64) {
+		t.Helper()
+		if err, excessError := budget.CheckSpaceForRestore(limitBytes), budget.CheckSpaceForRestore(limitBytes+1); err != nil || !errcode.Is(excessError, errcode.NotEnoughSpace) {
+			t.Errorf("%s: errors %v and %v, expected code 243 only above %d bytes", description, err, excessError, limitBytes)
+		}
+	}
+	setSpareBytes(spareBytes)
+	checkLimit("at first", spareBytes)
+	merge, err := budget.Reserve(spareBytes, false)
+	require.NoError(t, err)
+	merge.consumeBytes(outputBytes)
+	setSpareBytes(spareBytes - outputBytes)
+	checkLimit("during a merge", spareBytes)
+	merge.Release()
+	merge.Release()
+	checkLimit("after a merge that has freed nothing", spareBytes-outputBytes)
+	budget.SetSpaceReclaimer(func() { setSpareBytes(spareBytes) })
+	checkLimit("beside temporary files", spareBytes)
+}

@@ -3,7 +3,7 @@ package diskbudget
 import "github.com/cockroachdb/pebble/v2/vfs"
 
 // This file has the space for the deliveries of the insert queue. Reads of their table wait for them, and they free the space
-// of the queue, so they must work on disks that refuse inserts.
+// of the queue, so they must work on disks that refuse inserts. So must the archives of views, for which drops wait.
 
 // ReserveForDelivery is ReserveFiles for delivered parts. They stay, so they leave merges half of their tier.
 func (b *Budget) ReserveForDelivery(sizeBytes uint64, fileCount int) (*Reservation, error) {

@@ -1,6 +1,8 @@
 package diskbudget
 
-// Temporary files leave inserts one in spareDivisor bytes of the disk, and at most maxInsertHeadroomBytes.
+import "lodestone.example/lodestone.git/internal/foundation/errcode"
+
+// Temporary files and a RESTORE leave inserts one in spareDivisor bytes of the disk, and at most maxInsertHeadroomBytes.
 const (
 	spareDivisor           = 20
 	maxInsertHeadroomBytes = 4 << 30
@@ -15,8 +17,32 @@ func (b *Budget) GetSpareBytes() int64 {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	keptBytes := GetReservedBytes(usage.TotalBytes) + min(usage.TotalBytes/spareDivisor, maxInsertHeadroomBytes) + b.reservedBytes
+	keptBytes := getReserveWithHeadroom(usage.TotalBytes) + b.reservedBytes
 	return int64(usage.AvailBytes - min(usage.AvailBytes, keptBytes))
+}
+
+func getReserveWithHeadroom(totalBytes uint64) uint64 {
+	return GetReservedBytes(totalBytes) + min(totalBytes/spareDivisor, maxInsertHeadroomBytes)
+}
+
+// CheckSpaceForRestore fails with errcode.NotEnoughSpace if a restored part of sizeBytes would take the headroom of inserts for good.
+// It ignores the space that running merges and transfers use, and deletes temporary files first.
+func (b *Budget) CheckSpaceForRestore(sizeBytes uint64) error {
+	for reclaimSpace := b.reclaimSpace.Load(); ; reclaimSpace = nil {
+		b.mutex.Lock()
+		unfinishedBytes := b.unfinishedBytes
+		b.mutex.Unlock()
+		usage, err := b.fs.GetDiskUsage(b.directory)
+		keptBytes := getReserveWithHeadroom(usage.TotalBytes)
+		if err != nil || usage.AvailBytes+unfinishedBytes >= keptBytes+sizeBytes {
+			return err
+		}
+		if reclaimSpace == nil {
+			return errcode.New(errcode.NotEnoughSpace, "the backup does not fit on the disk of node %s: %d bytes are free, %d are kept for inserts and merges, "+
+				"and the next part has %d", b.nodeName, usage.AvailBytes, keptBytes, sizeBytes)
+		}
+		(*reclaimSpace)()
+	}
 }
 
 // SetSpaceReclaimer sets a function that deletes temporary files. It is called before an insert is refused for lack of space.

@@ -65,6 +65,8 @@ type InsertRequest struct {
 	// IsBackfill makes it wait sooner, and also for a third replica that is behind.
 	IsBackfill bool
 	IsDelivery bool // From the insert queue.
+	// UsesMergeReserve gives the parts the disk space of a delivery, and none of its other exceptions.
+	UsesMergeReserve bool
 	// Build returns one part for each partition of the selected rows. It is called again after a failover
 	// or a race. release, which can be nil, runs when the parts are no longer read, possibly after Insert returns.
 	Build func(ctx context.Context, selections []Selection) (parts []Part, release func(), err error)
@@ -208,7 +210,7 @@ func (i *insertRun) attempt(ctx context.Context) (replication.Reply, error) {
 	stopRenewals := i.startRenewals(ctx, grant.Ticket)
 	defer stopRenewals()
 	staging := i.newStagedAttempt(i.group, grant.Ticket)
-	staging.request.IsDelivery = i.IsDelivery
+	staging.request.IsDelivery = i.IsDelivery || i.UsesMergeReserve
 	parts, err := i.buildAndSend(ctx, grant, selections, staging)
 	if err != nil {
 		go i.releaseTicket(context.WithoutCancel(ctx), i.group, grant.Ticket, false)

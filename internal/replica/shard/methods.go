@@ -35,7 +35,7 @@ type StageRequest struct {
 	Parts  []manifest.NewPart `cbor:"3,keyasint"`
 	// BlockIDs holds, for each part, the ID of one of its inserts.
 	BlockIDs []schema.BlockID `cbor:"4,keyasint"`
-	// IsDelivery says that the parts leave an insert queue. A node that ignores it only refuses them sooner.
+	// IsDelivery says that the parts leave an insert queue or are an archive, and so can use the space of merges. A node that ignores it only refuses them sooner.
 	IsDelivery bool `cbor:"80,keyasint,omitempty"`
 }
 

@@ -146,6 +146,7 @@ func handleTransfer(s *Service, method peer.StreamMethod[transferRequest], run f
 
 // runOnShards runs a transfer for each shard of table. createRequest is called for each attempt, and the result has the request of the last.
 // A retryable failure moves to the next replica, until the shard has made no progress for IdleTimeout. A change of the table's version is final.
+// So is a lack of space on two replicas, because the rows of a load that waits would keep the space from inserts.
 func (r *statementRun) runOnShards(ctx context.Context, table *schema.Table, method peer.StreamMethod[transferRequest], createRequest func(shard int) transferRequest,
 ) (requests []transferRequest, reports []transferReport, _ error) {
 	if shardCount := r.Topology.GetShardCount(); shardCount < table.ShardCount {
@@ -155,6 +156,7 @@ func (r *statementRun) runOnShards(ctx context.Context, table *schema.Table, met
 	return requests, reports, runForEach(ctx, table.ShardCount, table.ShardCount, func(ctx context.Context, index int) (err error) {
 		// Only an attempt that gets further than the earlier ones counts as progress.
 		var furthestFileCount uint64
+		fullNodeName := "" // The first that has lacked space.
 		for attempt, progressTime := 0, time.Now(); ; attempt++ {
 			node := r.Topology.GetReplicas(index + 1)[(index+attempt)%topology.ReplicaCount]
 			requests[index] = createRequest(index + 1)
@@ -167,6 +169,9 @@ func (r *statementRun) runOnShards(ctx context.Context, table *schema.Table, met
 				furthestFileCount, progressTime = reports[index].FileCount, time.Now()
 			}
 			isFinal := !errcode.IsRetryable(err) || errcode.Is(err, errcode.MetadataMismatch) || attempt+1 >= topology.ReplicaCount && time.Since(progressTime) > r.IdleTimeout
+			if errcode.Is(err, errcode.NotEnoughSpace) && cmp.Or(fullNodeName, node.Name) == node.Name {
+				fullNodeName, isFinal = node.Name, false
+			}
 			if isFinal || !wait.Sleep(ctx, retryDelay) {
 				return fmt.Errorf("shard %d, node %s: %w", index+1, node.Name, cmp.Or(context.Cause(ctx), err))
 			}

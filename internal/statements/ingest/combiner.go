@@ -47,9 +47,9 @@ type commitRequest struct {
 	isForwarded bool
 	// isThrottled is false for an insert that can be forwarded, because its sender would make a second attempt while it waits.
 	isThrottled bool
-	// isCounted and newRowsError are those of the Insert. No forward has them.
-	isCounted    bool
-	newRowsError error
+	// isCounted, usesMergeReserve and newRowsError are those of the Insert. No forward has them.
+	isCounted, usesMergeReserve bool
+	newRowsError                error
 	// isVersionChecked is set by Insert.RequireCheckedVersion. A forward needs no such field, because it follows no DDL.
 	isVersionChecked bool
 	interval         *intervalMember // Nil unless a dispatcher has assigned the insert.

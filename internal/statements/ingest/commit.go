@@ -192,6 +192,7 @@ func (i *Insert) makeCommitRequest(ctx context.Context, request insertid.Request
 		ctx: ctx, Request: request, partitions: i.partitions,
 		sizeBytes: i.admission.bufferedBytes, lane: queueLane, deadline: i.admission.deadline, priority: i.options.Priority,
 		isForwarded: i.hasOtherAttempt(), isThrottled: i.spill != nil || i.admission.bufferedBytes > maxForwardedBytes,
-		isCounted: i.options.IsCounted, newRowsError: i.newRowsError, isVersionChecked: i.checkVersion != nil, interval: i.interval,
+		isCounted: i.options.IsCounted, usesMergeReserve: i.options.UsesMergeReserve,
+		newRowsError: i.newRowsError, isVersionChecked: i.checkVersion != nil, interval: i.interval,
 	}
 }

@@ -145,7 +145,7 @@ func (s *Service) isReachableLeader(ctx context.Context, group manifest.GroupID,
 // so it never starts a later generation, and the local attempt must arrive within the window.
 func (r *commitRequest) canForward() bool {
 	isWindowSafe := r.Window.Count == 0 && r.Window.Seconds > uint64(2*insertTimeout/time.Second)
-	return !r.isCounted && r.newRowsError == nil && !r.isForwarded && !r.IsInFormerHome && !r.isQueued() && r.Generation == 0 && r.sizeBytes <= maxForwardedBytes && r.getRemainingTime() > minSaveTime && (r.Window == manifest.Window{} || isWindowSafe)
+	return !r.isCounted && !r.usesMergeReserve && r.newRowsError == nil && !r.isForwarded && !r.IsInFormerHome && !r.isQueued() && r.Generation == 0 && r.sizeBytes <= maxForwardedBytes && r.getRemainingTime() > minSaveTime && (r.Window == manifest.Window{} || isWindowSafe)
 }
 
 var (

@@ -65,6 +65,8 @@ type Options struct {
 	SkipsRanges bool
 	// IsCounted says that the materialized views of the table have the rows already. It becomes part.Insert.IsCounted.
 	IsCounted bool
+	// UsesMergeReserve gives the insert the disk space of a delivery, for an archive: the statements that free space wait for that.
+	UsesMergeReserve bool
 }
 
 // Result describes a saved insert.

@@ -192,6 +192,10 @@ func TestSpillFilesRespectDiskReserve(t *testing.T) {
 	if !errcode.Is(err, errcode.TooFewLiveReplicas) {
 		t.Errorf("merge of the runs: error %v, expected the refusal of the disk", err)
 	}
+	spilled.options.UsesMergeReserve = true
+	_, release, err := spilled.mergePartitions(t.Context(), spilled.makeCommitRequest(t.Context(), spilled.makeRequest(insertid.Identity{})), shard.Selection{})
+	require.NoError(t, err)
+	release()
 	spilled.Abort()
 	if _, err := loadInput(t, service, "Native", data); !errcode.Is(err, errcode.TooFewLiveReplicas) {
 		t.Errorf("write of a run: error %v, expected the refusal of the disk", err)

@@ -83,8 +83,9 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 	isExact := slices.ContainsFunc(requests, func(request *commitRequest) bool { return request.isVersionExact() })
 	outcomes := s.config.Shards.Insert(ctx, shard.InsertRequest{
 		Table: requests[0].Table, Shard: requests[0].Shard, Blocks: blocks, PartitionIDs: partitionIDs, IsThrottled: isThrottled,
-		IsVersionExact: isExact || requests[0].Table.Rollups != nil, // Views divide the inserts by version.
-		IsBackfill:     requests[0].lane.isBulk,
+		IsVersionExact:   isExact || requests[0].Table.Rollups != nil, // Views divide the inserts by version.
+		IsBackfill:       requests[0].lane.isBulk,
+		UsesMergeReserve: slices.ContainsFunc(requests, func(request *commitRequest) bool { return request.usesMergeReserve }),
 		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 			lastSelections = selections
 			for _, request := range requests {

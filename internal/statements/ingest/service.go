@@ -142,6 +142,8 @@ type Config struct {
 	RepeatRemoval func(path string, remove func(context.Context) error)
 	// ApplyDiskReserve, if not nil, wraps each of those files, so that its writes fail before the disk is full.
 	ApplyDiskReserve func(vfs.File) vfs.File
+	// ApplyJournalReserve replaces ApplyDiskReserve with Options.UsesMergeReserve.
+	ApplyJournalReserve func(vfs.File) vfs.File
 	// MemoryBytes is the size of the rows in flight above which inserts wait or spill.
 	// 0 means 128 MiB for each core, at least 256 MiB and at most 4 GiB.
 	MemoryBytes int64

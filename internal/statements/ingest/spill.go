@@ -56,18 +56,22 @@ func (s *spill) release() {
 	}
 }
 
-func (s *Service) createSpillFile(path string) (vfs.File, error) {
+func (i *Insert) createSpillFile(path string) (vfs.File, error) {
+	applyReserve := i.service.config.ApplyDiskReserve
+	if i.options.UsesMergeReserve {
+		applyReserve = i.service.config.ApplyJournalReserve
+	}
 	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil || s.config.ApplyDiskReserve == nil {
+	if err != nil || applyReserve == nil {
 		return file, err
 	}
-	return s.config.ApplyDiskReserve(file), nil
+	return applyReserve(file), nil
 }
 
 // writeRun writes the spill's buffer to path. It holds no CPU slot while it waits for the disk.
 func (i *Insert) writeRun(path string) error {
 	i.admission.releaseCPU()
-	file, err := i.service.createSpillFile(path)
+	file, err := i.createSpillFile(path)
 	if err != nil {
 		return err
 	}
@@ -193,7 +197,7 @@ func (i *Insert) commitSpilled(request *commitRequest) outcome {
 func (i *Insert) mergePartitions(ctx context.Context, request *commitRequest, selection shard.Selection) ([]shard.Part, func(), error) {
 	defer i.admission.releaseCPU()
 	path := i.spill.makePath()
-	file, err := i.service.createSpillFile(path)
+	file, err := i.createSpillFile(path)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -235,7 +239,7 @@ func (i *Insert) reduceRuns(ctx context.Context, request *commitRequest, partiti
 		width := min(maxMergeWidth, len(partition.runs)-maxMergeWidth+1, len(partition.runs)-start)
 		sources := partition.runs[start : start+width]
 		path := i.spill.makePath()
-		file, err := i.service.createSpillFile(path)
+		file, err := i.createSpillFile(path)
 		if err != nil {
 			return err
 		}
@@ -264,7 +268,7 @@ func (i *Insert) mergeRuns(ctx context.Context, request *commitRequest, insert p
 		Throttle: func(int) error { return i.admission.acquireCPU() },
 		CreateScratchFile: func(uint64) (merge.ScratchFile, error) {
 			path := i.spill.makePath()
-			output, err := i.service.createSpillFile(path)
+			output, err := i.createSpillFile(path)
 			handle := cache.NewFile(path, 0)
 			remove := func() { _, _ = handle.Close(), os.Remove(path) } // The directory is removed in any case.
 			return merge.ScratchFile{Output: output, Part: handle, Remove: remove}, err
