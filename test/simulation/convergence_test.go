@@ -160,6 +160,9 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 	hasDamagedDisk = hasDamagedDisk || g.diskFaultCount > 0 && !hasProof && g.findReplacedDisks() != 0
 	if damaged.Len() >= 2 && g.diskFaultCount > 0 || hasDamagedDisk && !hasProof {
 		command.AssumeLost = damaged | g.findReplacedDisks()
+		if damaged.Len() >= 2 {
+			command.AssumeLost |= g.findUnjournaledCommit()
+		}
 		command.FromParts = !slices.ContainsFunc(g.nodes[:], func(n *node) bool { return n.machine.GetStatus().LastIndex > 0 })
 	}
 	// A forced catalog cannot tell that a shard has never started. The flag gives up nothing there, because nothing was ever logged.
@@ -207,6 +210,19 @@ func (g *group) resemblesClone(image *registry.Image) bool {
 		return entry.Position.Epoch > newest.Epoch && entry.EpochStart == nil
 	}
 	return lackedCount >= 2 && !state.Contains(newest) && state.Head.Position.Epoch > newest.Epoch && !slices.ContainsFunc(image.Entries, isLaterCommit)
+}
+
+// findUnjournaledCommit returns the replicas with a part file of an entry that no journal has. Two followers have committed that entry
+// before their leader had synced it, and both have lost their disks.
+func (g *group) findUnjournaledCommit() (holders manifest.ReplicaSet) {
+	for replica, n := range g.nodes {
+		position := n.machine.GetVoteReport().NewestFile
+		isJournaled := slices.ContainsFunc(g.nodes[:], func(other *node) bool { return position.Compare(other.machine.GetVoteReport().Last) <= 0 })
+		if !isJournaled && g.oracle.positions[position] != nil {
+			holders = holders.With(replica)
+		}
+	}
+	return holders
 }
 
 // findReplacedDisks returns the replicas that the group waits for, and for which the newest journal names another disk.

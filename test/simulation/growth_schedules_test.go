@@ -37,3 +37,11 @@ func TestRegressionGrowthSchedule(t *testing.T) {
 		t.Errorf("violation with seed %d: %s", uint64(seed), failure)
 	}
 }
+
+// TEST-927: the only intact disk has the file of a committed entry that its journal lacks, so the status names it.
+func TestScheduleWithUnjournaledCommitConverges(t *testing.T) {
+	const seed = 8200800156
+	if failure := newGrowthSchedule(seed).run(); failure != "" {
+		t.Errorf("violation with seed %d: %s", uint64(seed), failure)
+	}
+}
