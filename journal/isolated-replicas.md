@@ -53,4 +53,4 @@ That is the intended wait, so the operator now passes the flag there. The simula
 - The old process and its peer hear each other, but nobody else, while the replacement runs. Each has then seen what it sees in an outage of etcd beside one dead node, after which a wipe must resume.
 - The registry is not visibly damaged, but etcd runs on old data directories whose revision is not below the last that the two have read. That equals the outage of the whole network.
 - An isolation that is shorter than 5 s after the last read of etcd is overdue. That takes 2 s, or 0.2 s for each shard above ten.
-- The catalog's voters have no such state. These faults can therefore hide DDL that ran during the isolation, until the node that has it returns. If other DDL has run by then, the copies [have diverged](../docs/catalog.md#giving-up-ddl). That is by reading.
+- The catalog's voters have no such state. These faults can therefore hide DDL that ran during the isolation, until the node that has it returns. If other DDL has run by then, the copies [have diverged](../docs/catalog.md#giving-up-ddl). `TestExpectedFailureCatalogOfIsolatedPairMissesDDL` shows that new DDL succeeds. No fix was attempted.

@@ -227,10 +227,10 @@ func TestStatusNamesNodeWithTwoProcesses(t *testing.T) {
 	})
 }
 
-// The replacement and the only peer that has counted it are down, and the wipe has erased its registration.
-func TestPeerThatMissedReplacementWaitsAfterWipe(t *testing.T) {
-	t.Parallel()
-	f, waitForExit := startWithExits(t)
+// wipeAfterMissedReplacement pauses the second and third node while write runs on a replacement of the third, with the first as its peer.
+// Those two are down when the paused ones resume, and a wipe has erased the registration of the replacement.
+func (f *fixture) wipeAfterMissedReplacement(write func(replacement *clustertest.Node)) {
+	t := f.t
 	f.insertBatches(f.Nodes[0], 1)
 	f.verifyReplicas()
 	holder, isolated, frozen := f.Nodes[0], f.Nodes[1], f.Nodes[2]
@@ -243,17 +243,33 @@ func TestPeerThatMissedReplacementWaitsAfterWipe(t *testing.T) {
 	originalCommand := holder.Command
 	holder.Command = append(slices.Clone(originalCommand), "--config", configPath)
 	f.startNodes(holder)
-	f.insertBatches(replacement, 1)
+	write(replacement)
 	<-isolationTimer
 
 	holder.Kill()
 	stopReplacement()
 	_, err := f.WipeRegistry(t.Context(), "")
 	require.NoError(t, err)
+	holder.Command = originalCommand
 	require.NoError(t, errors.Join(isolated.Resume(), frozen.Resume()))
+}
+
+// The voters of the catalog report no isolation. It is correct that DDL waits for the node that has the first database.
+func TestExpectedFailureCatalogOfIsolatedPairMissesDDL(t *testing.T) {
+	t.Parallel()
+	f, _ := startWithExits(t)
+	f.wipeAfterMissedReplacement(func(replacement *clustertest.Node) { f.query(replacement, "CREATE DATABASE IF NOT EXISTS missed") })
+	f.query(f.Nodes[1], "CREATE DATABASE IF NOT EXISTS later")
+	f.Nodes[1].WaitForResult(t, "SELECT name FROM system.databases WHERE name IN ('missed', 'later')", "later")
+}
+
+func TestPeerThatMissedReplacementWaitsAfterWipe(t *testing.T) {
+	t.Parallel()
+	f, waitForExit := startWithExits(t)
+	holder, isolated, frozen := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.wipeAfterMissedReplacement(func(replacement *clustertest.Node) { f.insertBatches(replacement, 1) })
 	f.waitForStatusText("paused or isolated since the last leader: s1r2, s1r3")
 	f.requireRefusal(isolated, "")
-	holder.Command = originalCommand
 	f.startNodes(holder)
 	waitForExit(frozen)
 	f.startNodes(frozen)
