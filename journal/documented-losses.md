@@ -39,12 +39,12 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [WRONG-42](bugs/WRONG-42.md), [WRONG-51](bugs/WRONG-51.md) | clickhouse-connect returns a cut result as whole or as empty. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** for the server: only the driver sees the cut. | `TestOnlyLastChunkEndsBetweenBlocks` for a cut without a proxy |
 | [LOSS-37](bugs/LOSS-37.md), [WRONG-35](bugs/WRONG-35.md), [WRONG-97](bugs/WRONG-97.md) | Two drivers repeat an `INSERT` after a lost reply, which doubles it without a token. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** from a new insert, except for clickhouse-connect's repeat on a new connection to the same node | `TestRepeatedCommandIsStoredOnce` for that exception |
 | [WRONG-86](bugs/WRONG-86.md) | A retry without a token is doubled after overload has refused it for a whole window. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** for the shard. A prototype in the refusing node refused new inserts too. | `TestOnlyTokenOutlastsWindowOfRefusedAdmission`, `TestRetryThatShardNeverSawIsNewAfterWindow` |
-| [LOSS-51](bugs/LOSS-51.md), [WRONG-07](bugs/WRONG-07.md), [WRONG-45](bugs/WRONG-45.md), WRONG-209 | A retry without a token is doubled if an omitted `DEFAULT now()` has changed, or if it is encoded again after `DROP COLUMN`, in another format, or after `MODIFY COLUMN`. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** in the first two cases. **[An attempt failed](unfixable-cases.md#inserts-upgrades-and-clones)** for the empty field of CSV and TSV. **[Fixed](bugs/WRONG-209.md)** by a refusal after `MODIFY COLUMN`, but **open** after a further change of the table, and before finalization. | `TestInsertWithOtherValueOfDefaultIsNew`, `TestInsertWithoutValueOfDroppedColumnIsNew`, `TestAbsentAndEmptySkippedFieldsAreDistinct`, `TestRetryWithOtherValuesAfterModifyColumnIsRefused` |
+| [LOSS-51](bugs/LOSS-51.md), [WRONG-07](bugs/WRONG-07.md), [WRONG-45](bugs/WRONG-45.md), WRONG-209 | A retry without a token is doubled if an omitted `DEFAULT now()` has changed, or if it is encoded again after `DROP COLUMN`, in another format, or after `MODIFY COLUMN`. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** in the first two cases. **[An attempt failed](unfixable-cases.md#inserts-upgrades-and-clones)** for the empty field of CSV and TSV. **[Fixed](bugs/WRONG-209.md)** by a refusal after `MODIFY COLUMN`, from finalization on, and through three more such statements or 15 other changes. | `TestInsertWithOtherValueOfDefaultIsNew`, `TestInsertWithoutValueOfDroppedColumnIsNew`, `TestAbsentAndEmptySkippedFieldsAreDistinct`, `TestRetryWithOtherValuesIsRefusedAfterLaterChanges` |
 | [WRONG-210](bugs/WRONG-210.md) | A retry with a token is stored again after `DROP PARTITION`, and in the other table after `EXCHANGE` or `RENAME`. | **[Indistinguishable](unfixable-cases.md#inserts-upgrades-and-clones)** from a reload after a drop. **Fixed** by a refusal for an hour after `EXCHANGE` and `RENAME`, from finalization on, within [bounds](bugs/WRONG-210.md#the-bounds) that keep reloads working. | `TestRetryWithTokenAcrossRenameIsRefused`, `TestExpectedFailureRetryWithTokenIsStoredAgainAfterDrop` |
 | [WRONG-211](bugs/WRONG-211.md) | After two forced restores, two shards can store the same offsets of a stream. `doubled_ranges` only lists them. | **Fixed** by a stale mark, and a refusal of the reads that forbid stale results. Both last until an operator has corrected the rows. | `TestDoubledOffsetsMarkResultsUntilSkip` |
 | WRONG-212 | `--keep-unproven`, `--omit-unproven` and replays can publish part of an insert, a refused one, or dropped rows. | **[Indistinguishable](unfixable-cases.md#after-a-forced-restore)**. Without the operator's flag the shard refuses or holds. One command that was certain to be wrong is [refused](bugs/WRONG-871.md). | `TestFromPartsStopsAtInsertThatLacksPartition`, `TestFromPartsHoldsRefusedInsertThatWasNotUnstaged`, `TestRestoreFromPartsKeepsExpiredRowsDropped` |
 | [WRONG-213](bugs/WRONG-213.md) | An insert of unknown outcome appears hours later, by salvage. | **Fixed** by a hold. After a forced restore or an uncertain epoch start it is **[indistinguishable](unfixable-cases.md#after-a-forced-restore)**. | The scenario `unacknowledged-insert-after-trim`, `TestExpectedFailureUnacknowledgedInsertAppearsAfterFork` |
-| [WRONG-81](bugs/WRONG-81.md), [WRONG-98](bugs/WRONG-98.md) | The retry of an insert that v0.3 has saved under a fallback token can be doubled. So can an asynchronous one across mixed builds. | **[Fixed](fallback-token-origin.md#attempts-that-76083bc-has-saved)** by a held insert for the salvage, unless a default that derives from `now()` has changed. **Not yet attempted** after the window, and for the asynchronous insert: [a check](unfixable-cases.md#inserts-upgrades-and-clones) has rejected both arguments. | `TestSalvageHoldsFallbackInsertThatPreviousReleaseCanHaveSavedAgain`, `TestFallbackTokenOfPreviousReleaseMatchesOnlyItsBytesAfterWindow` |
+| [WRONG-81](bugs/WRONG-81.md), [WRONG-98](bugs/WRONG-98.md) | The retry of an insert that v0.3 has saved under a fallback token can be doubled. So can an asynchronous one across mixed builds. | **[Fixed](fallback-token-origin.md#attempts-that-76083bc-has-saved)** by a held insert for the salvage, unless a default that derives from `now()` has changed. **Fixed** by [refusals until finalization](fallback-token-origin.md#two-refusals-until-finalization) after the window, and for the asynchronous insert. A retry that outlasts the whole upgrade is still stored again. | `TestSalvageHoldsFallbackInsertThatPreviousReleaseCanHaveSavedAgain`, `TestFallbackTokenOfPreviousReleaseIsRefusedInOtherBytesAfterWindow`, `TestAsynchronousRetryIsNotDoubledAcrossBuilds` |
 | [WRONG-20](bugs/WRONG-20.md), WRONG-214 | `--from-parts` returns rows that expired under v0.1. Before finalization, a leader of v0.3 keeps unproven rows without asking. | **[An attempt failed](bugs/WRONG-20.md#changes-of-the-ttl-under-v01)** for v0.1: it held saved rows that had not expired. **Fixed** for v0.3, beside which an upgraded node [refuses the flags](bugs/WRONG-214.md). `lodestone restore` skips a node of v0.3, which still accepts them. | `TestExpectedFailureRowsThatExpiredUnderFormat1AreNotDoubted`, `TestForcedRestoreIsRefusedBesideVersion3` |
 | [WRONG-105](bugs/WRONG-105.md) | An omitted `Date32` is 1970-01-01, where ClickHouse often has 1900-01-01. | **Fixed** for columns from cluster format version 5. Older ones keep their values. | `TestAbsentDate32IsMinimumDate` |
 | [WRONG-215](bugs/WRONG-215.md) | A `SummingMergeTree` shows a key with zero sums depending on the plan. `ReplacingMergeTree` breaks ties by value. Date functions wrap out of range. | **Fixed** for the zero sums. The ties stay, because inserts into different shards have no order. Dates wrap in ClickHouse too, and 3 of 112 such calls differ. | `TestZeroSumsDoNotDependOnPlan`, `TestOmittedKeyFailsNoExpression` |

@@ -47,7 +47,18 @@ Clusters that never ran 76083bc are not affected. In an older table the hold als
 
 **The retry after the window (WRONG-81) cannot be told from a distinct insert.** The record has the token only in the request ID, a hash of the token and the *unscoped* hash of the input. Its alias and its input digest
 are SHA-256 hashes of the user and the input's hash, so neither gives that operand back, and a retry in other bytes cannot compute it. The record of token `a` and that of token `b` are thus alike to the retry of `a`. A random origin also looks like one
-that derives from another token, so the record does not even show its release. A refusal would have to hit every equal insert with a new fallback token, at any age and in every cluster, which ends the window for them.
-`TestFallbackTokenOfPreviousReleaseMatchesOnlyItsBytesAfterWindow` pins the case, and its bounds: other bytes within the window and the same bytes after it count once.
+that derives from another token, so the record does not even show its release. A refusal would have to hit every equal insert with a new fallback token, at any age and in every cluster, which ends the window for them. That was too wide, as the next section shows.
 
 By reading, the same holds in a salvage if 76083bc has identified the *lost* attempt by its content, and its retry has other bytes and another value of a default that derives from `now()`. That has no test.
+
+## Two refusals until finalization
+
+[A check](unfixable-cases.md#inserts-upgrades-and-clones) found that both remaining cases can be refused narrowly. Each refusal ends at cluster format version 4, so only a cluster in its upgrade from v0.3 has it.
+
+**Other bytes after the window (WRONG-81).** An insert with a fallback token and a scope looks for equal values of any age. If its own lookups find nothing, a match gets code 117. `insert_is_first_attempt`, which `lodestone sql` sends, exempts a new insert.
+That costs one more lookup, and refuses the equal inserts of other clients after the window. The check proposed to keep this for the life of the table. That was not chosen: a periodic insert with equal values would be refused for good, to catch a retry that has outlasted an upgrade.
+`TestFallbackTokenOfPreviousReleaseIsRefusedInOtherBytesAfterWindow` fails without it, and its last part shows that such a retry is stored again.
+
+**An asynchronous insert.** v0.3 identifies it by its content, and later builds by its fallback token, because the default of `async_insert_deduplicate` has changed. An upgraded node now refuses it with code 48 unless it sets that, so neither direction stores it twice.
+The check proposed to keep the earlier default instead. On paper, that discards distinct equal inserts in a cluster that already runs v0.4 without finalization, and the switch of the default is again a boundary for retries.
+An asynchronous insert without any token is not refused: from v0.4 on, each of its retries is stored again, also on one node. `TestAsynchronousRetryIsNotDoubledAcrossBuilds` stores 7 rows for 5 without the refusal.

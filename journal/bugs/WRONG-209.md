@@ -21,8 +21,16 @@ An independent test found more values, for which a cast differs from the readers
 An independent test found that two distinct inserts which both follow the change refused each other: `10:00:00.000`, and then `10:00:00.250`. Values are hashed in the oldest type that holds them,
 so the lookup matched later records too. It now has `Block.BeforeFenceVersion`, and the leader keeps only the records up to the insert count of that fence, and replayed ones.
 
-A shard stores the count of its last fence only. After a later fence the lookup is therefore not made, and the retry is doubled as in v0.4. The same holds before cluster format version 5, because a leader of v0.4 ignores the key.
-Using the later fence was rejected: it refuses new inserts for those between the two changes. A table version in each record would be exact, but changes the index and the part files, and was not tried.
-By reading, a partial retry with `ExtendsFence` moves the count, so the inserts before it can still cause this refusal.
+By reading, a partial retry with `ExtendsFence` moves the count of the last fence, so the inserts before it could still cause this refusal. `TestInsertsAfterModifyColumnDoNotRefuseEachOther` fails without this.
 
-`TestInsertsAfterModifyColumnDoNotRefuseEachOther` fails without this. `TestExpectedFailureRetryWithOtherValuesIsDoubledAfterSecondAlter` shows what is open.
+## After a later change
+
+A shard stored the count of its last fence only, so after any later one the lookup was not made, and the retry was doubled as in v0.4. Two `ALTER` statements in a row sufficed.
+The manifest now keeps the versions and counts of the last 16 fences, from cluster format version 5. An insert hashes its values for each of the last four `MODIFY COLUMN` statements whose window the catalog has not recorded as passed.
+
+Using the later fence was rejected: it refuses new inserts for those between the two changes. A table version in each record would be exact too, but changes the index and the part files.
+
+**Cost.** Up to 16 triples of integers in a manifest. Each such statement costs a hash and a lookup, until a window has passed since the last change of the table. Neither was measured.
+**Left.** A retry after more changes than that, a history from part files, and a `MODIFY COLUMN` before finalization, because a leader of v0.4 ignores the key.
+
+`TestRetryWithOtherValuesIsRefusedAfterLaterChanges` stores 8 rows for 5 without this. `TestExpectedFailureRetryWithOtherValuesIsDoubledAfterFifthModifyColumn` shows the bound.

@@ -23,4 +23,6 @@ That also holds for an omitted `DEFAULT hostName()` or `DEFAULT currentUser()`.
 other scopes no longer shared an ID: `TestOverlappingFallbackAttemptsWithDerivedDefaultCountOnce` stored 60 rows for 10. Keeping both needs a fourth ID in each insert record,
 and so another part format. Nothing was tried for the forced load.
 
-**Tests.** `TestFallbackTokenCountsOnceAfterDropOfVolatileDefault` and `TestFallbackTokenCountsOnceInAnotherFormatAfterWindow` fail without the fix. `TestExpectedFailuresOfFallbackToken` shows what is left.
+**Records of v0.3** have [their own refusal](../fallback-token-origin.md#two-refusals-until-finalization).
+
+**Tests.** `TestFallbackTokenCountsOnceAfterDropOfVolatileDefault` and `TestFallbackTokenCountsOnceInAnotherFormatAfterWindow` fail without the fix.

@@ -75,12 +75,38 @@ func TestInsertsAfterModifyColumnDoNotRefuseEachOther(t *testing.T) {
 	}
 }
 
-func TestExpectedFailureRetryWithOtherValuesIsDoubledAfterSecondAlter(t *testing.T) {
+func TestRetryWithOtherValuesIsRefusedAfterLaterChanges(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes[0]
+	const first, retry = "INSERT INTO t (id, x, y) FORMAT CSV\n%d,0.1,0.2", "INSERT INTO t (id, x, y) VALUES (%d, 0.1, 0.2)"
+	replaceTable(t, node, "(id UInt8, x Float32, y Float32, z UInt8) ORDER BY id")
+	for index, statement := range []string{
+		"ALTER TABLE t MODIFY COLUMN x Float64", "ALTER TABLE t ADD COLUMN added UInt8", "ALTER TABLE t MODIFY COLUMN y Float64", "ALTER TABLE t DROP COLUMN z",
+		"CREATE MATERIALIZED VIEW v ENGINE = SummingMergeTree ORDER BY id AS SELECT id, count() AS n FROM t GROUP BY id",
+	} {
+		node.Query(t, fmt.Sprintf(first, index))
+		node.Query(t, statement)
+		for id := range index + 1 {
+			if request := (client.Request{Query: fmt.Sprintf(retry, id)}); id == 0 || index >= 2 && id <= 2 {
+				checkRefusal(t, node, request, errcode.IncorrectData, "MODIFY COLUMN")
+			} else {
+				checkDuplicates(t, node, []client.Request{request}) // Its types are the present ones.
+			}
+		}
+	}
+	checkRowCount(t, node, "five inserts and their retries", 5)
+}
+
+// An insert hashes its values for the last four such statements.
+func TestExpectedFailureRetryWithOtherValuesIsDoubledAfterFifthModifyColumn(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
-	replaceTable(t, node, "(id UInt8, x Float32) ORDER BY id")
-	runStatements(t, node, "INSERT INTO t (id, x) FORMAT CSV\n1,0.1", "ALTER TABLE t MODIFY COLUMN x Float64", "ALTER TABLE t ADD COLUMN y UInt8",
-		"INSERT INTO t (id, x) VALUES (1, 0.1)")
+	replaceTable(t, node, "(a Float32, b Float32, c Float32, d Float32, e Float32) ORDER BY tuple()")
+	node.Query(t, "INSERT INTO t FORMAT CSV\n0.1,0,0,0,0")
+	for _, name := range "abcde" {
+		node.Query(t, fmt.Sprintf("ALTER TABLE t MODIFY COLUMN %c Float64", name))
+	}
+	node.Query(t, "INSERT INTO t VALUES (0.1, 0, 0, 0, 0)")
 	checkRowCount(t, node, "one insert and its retry", 2)
 }
 

@@ -93,7 +93,7 @@ func checkKeyedDigest(t *testing.T, node *clustertest.Node) {
 }
 
 // A record of 76083bc has its token only in a hash with the input bytes, so a retry in other bytes looks like an equal insert with another token.
-func TestFallbackTokenOfPreviousReleaseMatchesOnlyItsBytesAfterWindow(t *testing.T) {
+func TestFallbackTokenOfPreviousReleaseIsRefusedInOtherBytesAfterWindow(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{Binary: clustertest.GetReleasedBinary(t)})
 	node := cluster.Nodes[0]
@@ -108,8 +108,49 @@ func TestFallbackTokenOfPreviousReleaseMatchesOnlyItsBytesAfterWindow(t *testing
 	checkDuplicates(t, node, []client.Request{{Query: tsv}})
 	runStatements(t, node, endWindow, csv)
 	checkRowCount(t, node, "other bytes within the window, and the same bytes after it", 3)
-	runStatements(t, node, tsv)
-	checkRowCount(t, node, "other bytes after the window", 5)
-	runStatements(t, node, endWindow, csv, tsv, formatFallbackInsert("a", "TSVRaw"))
-	checkRowCount(t, node, "retries of an attempt that this release has saved", 6)
+	checkRefusal(t, node, client.Request{Query: tsv}, errcode.IncorrectData, "cannot show whether it had this insert_fallback_token")
+	checkNewInserts(t, node, []client.Request{{Query: formatFallbackInsert("b", "TSV"), Settings: map[string]string{"insert_is_first_attempt": "1"}}})
+	runStatements(t, node, endWindow, csv, formatFallbackInsert("b", "CSV"), formatFallbackInsert("b", "TSVRaw"))
+	checkRowCount(t, node, "an equal insert with another token, and its retries", 6)
+
+	// The retry is the request of an equal insert with another token, so the refusal cannot last.
+	t.Run("ExpectedFailureAfterFinalization", func(t *testing.T) {
+		cluster.FinalizeUpgrade(t)
+		runStatements(t, node, tsv)
+		checkRowCount(t, node, "other bytes after the window", 8)
+		runStatements(t, node, endWindow, csv, tsv, formatFallbackInsert("a", "TSVRaw"))
+		checkRowCount(t, node, "retries of an attempt that this release has saved", 9)
+	})
+}
+
+// By default, 76083bc identifies an asynchronous insert by its content, and this release by its fallback token.
+func TestAsynchronousRetryIsNotDoubledAcrossBuilds(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Binary: clustertest.GetReleasedBinary(t)})
+	previous, upgraded := cluster.Nodes[0], cluster.Nodes[1]
+	upgrade := func(node *clustertest.Node) {
+		node.Command[0] = clustertest.GetBinary(t)
+		require.NoError(t, node.Restart(t.Context()))
+	}
+	makeInsert := func(id int, settings string) []client.Request {
+		return []client.Request{{Query: fmt.Sprintf("INSERT INTO t SETTINGS async_insert = 1, insert_fallback_token = '%d'%s VALUES (%[1]d)", id, settings)}}
+	}
+	replaceTable(t, previous, "(id UInt8) ORDER BY id")
+	upgrade(upgraded)
+	checkNewInserts(t, previous, makeInsert(1, ""))
+	checkRefusal(t, upgraded, makeInsert(1, "")[0], errcode.NotImplemented, "async_insert_deduplicate")
+	checkDuplicates(t, upgraded, makeInsert(1, ", async_insert_deduplicate = 1"))
+
+	checkRefusal(t, upgraded, makeInsert(2, "")[0], errcode.NotImplemented, "async_insert_deduplicate")
+	checkNewInserts(t, previous, makeInsert(2, ""))
+	checkNewInserts(t, upgraded, makeInsert(3, ", async_insert_deduplicate = 0"))
+	checkDuplicates(t, previous, makeInsert(3, ", async_insert_deduplicate = 0"))
+	checkNewInserts(t, upgraded, []client.Request{{Query: "INSERT INTO t SETTINGS async_insert = 1 VALUES (4)"}})
+
+	upgrade(previous)
+	upgrade(cluster.Nodes[2])
+	cluster.FinalizeUpgrade(t)
+	checkNewInserts(t, upgraded, makeInsert(5, ""))
+	checkDuplicates(t, previous, makeInsert(5, ""))
+	checkRowCount(t, upgraded, "five inserts and their retries", 5)
 }

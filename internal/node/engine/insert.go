@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/config/auth"
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -99,7 +100,7 @@ func (x *execution) allowsDeduplication(statement *sql.Insert, table *schema.Tab
 	}
 	isEnabled := !isDisabled && s.AllowsDeduplication(s.AsyncInsert && query == nil)
 	if query == nil {
-		return isEnabled, nil
+		return isEnabled, x.checkAsynchronousIdentity(table)
 	}
 	// ClickHouse takes only this clause as proof that a query returns the same rows again.
 	isStable := query.OrderByAll && len(query.UnionAll) == 0 || s.InsertDeduplicationToken != "" || !table.Deduplication.FollowsEngine
@@ -108,6 +109,20 @@ func (x *execution) allowsDeduplication(statement *sql.Insert, table *schema.Tab
 			"deduplicate_insert_select = 'force_enable' needs ORDER BY ALL or an insert_deduplication_token")
 	}
 	return isForced || isEnabled && (isStable || s.DeduplicateInsertSelect == "enable_even_for_bad_queries"), nil
+}
+
+// checkAsynchronousIdentity refuses an insert that 76083bc identifies by its content, and this release by its insert_fallback_token.
+// A retry on a node of the other release would be stored again.
+func (x *execution) checkAsynchronousIdentity(table *schema.Table) error {
+	s := &x.settings
+	if s.InsertFallbackToken == "" || s.InsertDeduplicationToken != "" || s.IsAsyncInsertDeduplicateSet || s.AllowsDeduplication(s.AsyncInsert) == s.AllowsDeduplication(false) {
+		return nil
+	}
+	if seconds, insertCount := table.GetDeduplicationWindow(); seconds == 0 && insertCount == 0 {
+		return nil
+	}
+	return x.config.Host.GetFormatVersion().Require(clusterformat.Version4,
+		"an insert with async_insert = 1 and an insert_fallback_token that does not set async_insert_deduplicate, whose default was 1 in v0.3,")
 }
 
 // insertSelect runs INSERT ... SELECT as one atomic insert.

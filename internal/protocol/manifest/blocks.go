@@ -84,8 +84,8 @@ type Block struct {
 	SourceIndex uint64 `cbor:"61,keyasint,omitempty"`
 	// TokenID, if not zero, limits a lookup to the inserts of which an attempt had that insert_fallback_token.
 	TokenID schema.BlockID `cbor:"30,keyasint,omitzero"`
-	// BeforeFenceVersion, if not 0, limits a lookup to the inserts from before the fence of that table version. A shard knows only
-	// the clock of its last fence, so the lookup finds nothing after a later one. It needs cluster format version 5.
+	// BeforeFenceVersion, if not 0, limits a lookup to the inserts from before the fence of that table version. It finds nothing if
+	// Manifest.FindFenceCount does not know that fence. It needs cluster format version 5.
 	BeforeFenceVersion uint64 `cbor:"126,keyasint,omitempty"`
 	// IsTokenLookup says that the block finds only attempts with its own insert_fallback_token, so it is no new, equal insert.
 	IsTokenLookup bool `cbor:"110,keyasint,omitempty"`

@@ -54,6 +54,8 @@ type Change struct {
 	// StreamPause, if not zero, replaces Summary.StreamPause.
 	StreamPause StreamPause `cbor:"21,keyasint,omitzero"`
 	Views       Views       `cbor:"100,keyasint,omitzero"`
+	// RecordsFence adds the fence of the change to Summary.Fences. It needs cluster format version 5.
+	RecordsFence bool `cbor:"150,keyasint,omitempty"`
 }
 
 // maxChangeOperations keeps a Change within one registry transaction.

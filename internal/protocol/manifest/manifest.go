@@ -122,6 +122,8 @@ type Summary struct {
 	FenceSeconds  uint64 `cbor:"22,keyasint,omitempty"`
 	FenceCount    uint64 `cbor:"23,keyasint,omitempty"`
 	HasEntryClock bool   `cbor:"24,keyasint,omitempty"` // An entry has had ClockSeconds.
+	// Fences has the last of those that a Change with RecordsFence has logged. It is replaced, not modified.
+	Fences []Fence `cbor:"150,keyasint,omitempty"`
 	// RecordLossSeconds and RecordLossCount are the InsertClock of the last EpochStart with LacksRecords. An earlier insert
 	// can be older than its record says.
 	RecordLossSeconds uint64 `cbor:"60,keyasint,omitempty"`

@@ -1,5 +1,7 @@
 package manifest
 
+import "slices"
+
 // maxGapSeconds is the most that an outage adds to an InsertClock, in an entry without ClockSeconds.
 const maxGapSeconds = 10
 
@@ -53,6 +55,25 @@ func (o BlockOrigin) GetWindow() Window {
 	return Window{Seconds: o.WindowSeconds, Count: o.WindowCount}
 }
 
+// MaxFenceCount bounds Summary.Fences.
+const MaxFenceCount = 16
+
+// Fence is an entry that has raised Summary.FenceVersion from PreviousVersion to Version, after InsertCount inserts.
+type Fence struct {
+	_                                     struct{} `cbor:",toarray"`
+	PreviousVersion, Version, InsertCount uint64
+}
+
+// FindFenceCount returns the InsertClock.Count of the entry that has logged the fence of a table version, if the manifest has it.
+func (m *Manifest) FindFenceCount(version uint64) (insertCount uint64, isKnown bool) {
+	for _, fence := range m.Fences {
+		if fence.PreviousVersion < version && version <= fence.Version {
+			return fence.InsertCount, true
+		}
+	}
+	return m.FenceCount, version == m.FenceVersion
+}
+
 // GetClock returns the InsertClock at the leader's nowSeconds.
 func (m *Manifest) GetClock(nowSeconds uint64) InsertClock {
 	return InsertClock{Seconds: max(nowSeconds, m.InsertClock.Seconds), Count: m.InsertClock.Count}
@@ -69,6 +90,10 @@ func (m *Manifest) advanceInsertClock(entry *Entry) {
 	// A salvage can return the rows that a forced restore has lost, or that only an earlier leader has logged.
 	if isFence && (len(m.Partitions) > 0 || m.ForcedIn != 0 || len(m.Epochs) > 1 && m.Version > 0) {
 		m.FenceSeconds, m.FenceCount = m.InsertClock.Seconds, m.InsertClock.Count
+		if change := entry.Change; change != nil && change.RecordsFence {
+			kept := m.Fences[max(len(m.Fences)+1-MaxFenceCount, 0):]
+			m.Fences = append(slices.Clip(kept), Fence{PreviousVersion: m.FenceVersion, Version: change.FenceVersion, InsertCount: m.InsertClock.Count})
+		}
 	}
 	if entry.Insert == nil || entry.version1 != nil { // The records of version 1 have no clock, so their windows begin at 0.
 		return

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -112,6 +113,7 @@ func (g *Group) logTable() {
 	if change == nil || g.manifest.NeedsInspection() && g.indexing.inspection == nil {
 		return
 	}
+	change.RecordsFence = change.FenceVersion > g.manifest.FenceVersion && g.config.FormatVersion.Get() >= clusterformat.Version5
 	entry := &manifest.Entry{Change: change}
 	if g.manifest.NeedsInspection() {
 		entry.Void, change.Detached = g.indexing.inspection.PlanCorrections(g.manifest, g.table)

@@ -33,6 +33,7 @@ type Settings struct {
 	DeduplicateInsertSelect                                 string
 	AsyncInsert                                             bool
 	AsyncInsertDeduplicate                                  bool
+	IsAsyncInsertDeduplicateSet                             bool // Its default differs from that of 76083bc.
 	InsertViewMode                                          string
 	InsertAllowsMaterialized                                bool
 	MaxPartitionsPerInsert                                  uint64
@@ -143,6 +144,7 @@ func (s *Settings) Set(name, value string) error {
 	if err := definition.set(s, strings.Clone(value)); err != nil {
 		return errcode.New(errcode.Get(err), "setting %s = %.100q: %w", name, value, err)
 	}
+	s.IsAsyncInsertDeduplicateSet = s.IsAsyncInsertDeduplicateSet || name == "async_insert_deduplicate"
 	return nil
 }
 

@@ -56,7 +56,8 @@ func TestListedValuesAreAccepted(t *testing.T) {
 			t.Errorf("setting %+v: error %v", description, err)
 		}
 	}
-	if actual != Default() {
+	expected := Default()
+	if expected.IsAsyncInsertDeduplicateSet = true; actual != expected {
 		t.Errorf("settings %+v, expected the defaults", actual)
 	}
 }

@@ -74,9 +74,10 @@ func selectWritesBeforeFence(state *manifest.Manifest, block manifest.Block, wri
 	if block.BeforeFenceVersion == 0 {
 		return writes
 	}
+	fenceCount, isKnown := state.FindFenceCount(block.BeforeFenceVersion)
 	return slices.DeleteFunc(slices.Clone(writes), func(write manifest.BlockWrite) bool {
-		followsFence := write.Position.Index > state.Index() || write.Clock.Count > state.FenceCount
-		return block.BeforeFenceVersion != state.FenceVersion || followsFence && !write.IsReplayed
+		followsFence := write.Position.Index > state.Index() || write.Clock.Count > fenceCount
+		return !isKnown || followsFence && !write.IsReplayed
 	})
 }
 

@@ -16,6 +16,9 @@ import (
 var errEqualEarlierValues = errcode.New(errcode.IncorrectData, "the deduplication window has an insert with the values that this one would have had before "+
 	"MODIFY COLUMN; a retry is saved already, and a new insert needs an insert_deduplication_token")
 
+// maxEarlierTypesCount bounds the further hashes and lookups of one insert.
+const maxEarlierTypesCount = 4
+
 // earlierTypes hashes the values that the input would have had before a MODIFY COLUMN: rounded, or with a default for NULL.
 // An insert from before that statement with those values can be an earlier attempt or a distinct insert, so a match is refused.
 type earlierTypes struct {
@@ -24,20 +27,28 @@ type earlierTypes struct {
 	isRefused    bool // Those types cannot have saved the input.
 }
 
-// prepareEarlierTypes covers a MODIFY COLUMN that is the last fence of the table. Only for that fence can a shard tell the earlier
-// inserts from the later ones, which have the same hashes if the earlier types hold their values.
+// prepareEarlierTypes covers the last MODIFY COLUMN statements whose window has not passed.
 func (c *Identifier) prepareEarlierTypes() {
 	table := c.input.Table
 	if !table.Deduplication.HasRedefinedColumns || c.service.config.FormatVersion.Get() < clusterformat.Version5 || c.hasPassedFenceInShards() {
 		return
 	}
+	var passedVersion uint64
+	if c.service.config.Catalog != nil {
+		passedVersion = c.service.config.Catalog.GetPassedFenceVersion(table.UUID)
+	}
+	var endVersions []uint64
 	for index := range table.Columns {
 		for _, earlier := range table.Columns[index].EarlierTypes {
-			if earlier.EndVersion == table.FenceVersion && canChangeValues(earlier.Type, table.Columns[index].Type) {
-				c.earlierTypes = &earlierTypes{tableVersion: earlier.EndVersion - 1, hasher: insertid.NewHasher(c.input, c.service.GetDigestKey())}
-				return
+			if earlier.EndVersion > passedVersion && canChangeValues(earlier.Type, table.Columns[index].Type) {
+				endVersions = append(endVersions, earlier.EndVersion)
 			}
 		}
+	}
+	slices.Sort(endVersions)
+	endVersions = slices.Compact(endVersions)
+	for _, endVersion := range endVersions[max(len(endVersions)-maxEarlierTypesCount, 0):] {
+		c.earlierTypes = append(c.earlierTypes, &earlierTypes{tableVersion: endVersion - 1, hasher: insertid.NewHasher(c.input, c.service.GetDigestKey())})
 	}
 }
 
@@ -47,11 +58,7 @@ func canChangeValues(earlier, current *column.Type) bool {
 }
 
 // hashEarlierTypes fails only for a lack of memory.
-func (c *Identifier) hashEarlierTypes(batch *format.Batch, supplied insertid.SuppliedColumns) error {
-	earlier := c.earlierTypes
-	if earlier == nil {
-		return nil
-	}
+func (c *Identifier) hashEarlierTypes(earlier *earlierTypes, batch *format.Batch, supplied insertid.SuppliedColumns) error {
 	converted := &format.Batch{Fields: batch.Fields, Block: batch.Block, Missing: make([][]uint8, len(batch.Fields))}
 	copy(converted.Missing, batch.Missing)
 	vectors := slices.Clone(supplied.Vectors)
@@ -142,10 +149,9 @@ func hasFraction(t *column.Type) bool {
 	return t.Kind == column.KindDateTime || t.Kind == column.KindDateTime64 || t.Kind == column.KindDecimal || slices.ContainsFunc(t.Elements, hasFraction)
 }
 
-// addEarlierTypeLookups follows the computation of c.identity in scope.
-func (c *Identifier) addEarlierTypeLookups(scope insertScope) {
-	earlier := c.earlierTypes
-	if earlier == nil || earlier.isRefused {
+// addEarlierTypeLookup follows the computation of c.identity in scope.
+func (c *Identifier) addEarlierTypeLookup(earlier *earlierTypes, scope insertScope) {
+	if earlier.isRefused {
 		return
 	}
 	content := scope.apply(c.makeContentIdentity(earlier.hasher, &c.defaults, c.getSkippedValues()))

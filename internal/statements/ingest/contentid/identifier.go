@@ -57,7 +57,7 @@ type Identifier struct {
 	rowCount        uint64
 	defaults        defaultsHasher
 	earlierDefaults []*earlierDefaults
-	earlierTypes    *earlierTypes       // Nil if no such lookup is made.
+	earlierTypes    []*earlierTypes
 	skippedValues   hash.Hash           // Of the results of format.ReaderOptions.RecordSkippedValues. Nil while there is none.
 	skippedColumns  skippedColumnHasher // Replaces skippedValues for binary input.
 
@@ -84,8 +84,8 @@ func (s *Service) NewIdentifier(input *insertid.Input, hasher *insertid.Hasher, 
 // Release ends the use of c.
 func (c *Identifier) Release() {
 	c.defaults.release()
-	if c.earlierTypes != nil {
-		c.earlierTypes.hasher.Release()
+	for _, earlier := range c.earlierTypes {
+		earlier.hasher.Release()
 	}
 }
 
@@ -120,7 +120,10 @@ func (c *Identifier) AddBatch(batch *format.Batch, supplied insertid.SuppliedCol
 		}
 		c.defaults.addBatch(table.Columns, tableLayout, isListed, supplied, block, c.rowCount)
 	}
-	err = cmp.Or(c.hashEarlierDefaults(batch), c.hashEarlierTypes(batch, supplied))
+	err = c.hashEarlierDefaults(batch)
+	for _, earlier := range c.earlierTypes {
+		err = cmp.Or(err, c.hashEarlierTypes(earlier, batch, supplied))
+	}
 	c.rowCount += uint64(block.RowCount)
 	return err
 }

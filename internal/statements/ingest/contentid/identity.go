@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/identity"
@@ -18,6 +19,8 @@ import (
 var (
 	errOtherInput = errcode.New(errcode.IncorrectData, "insert_fallback_token was used for the same values in other bytes, or with other skipped fields "+
 		"or defaults; a retry is saved already, and a new insert needs another token")
+	errEqualOlderValues = errcode.New(errcode.IncorrectData, "the table has an insert with these values from before the deduplication window, and until `lodestone upgrade finalize` "+
+		"its record cannot show whether it had this insert_fallback_token; a retry of that insert is saved already, and any other needs insert_is_first_attempt = 1 or an insert_deduplication_token")
 	errEqualListedValues = errcode.New(errcode.IncorrectData, "an insert with the same values of the listed columns is within the deduplication window, "+
 		"and its record does not say what it has skipped; a retry is saved already, and a new insert needs an insert_deduplication_token")
 )
@@ -86,7 +89,9 @@ func (c *Identifier) ComputeIdentities() {
 			c.candidates = append(c.candidates, newLookup(earlierContentLookup, earlier))
 		}
 	}
-	c.addEarlierTypeLookups(scopes[0])
+	for _, earlier := range c.earlierTypes {
+		c.addEarlierTypeLookup(earlier, scopes[0])
+	}
 	if c.hasOtherIdentityIn76083bc() {
 		listed := scopes[0].apply(c.makeContentIdentity(c.hasher, &c.defaults, nil))
 		listed.Refusal = errEqualListedValues
@@ -120,6 +125,10 @@ func (c *Identifier) listRequestLookups(content insertid.Identity, scope insertS
 		confirmed := request
 		confirmed.Keys, request.Refusal = c.identity.Keys, errOtherInput
 		lookups = append(lookups, newLookup(otherInputLookup, confirmed), newLookup(ambiguousLookup, request))
+		if c.service.config.FormatVersion.Get() < clusterformat.Version4 { // An attempt of 76083bc has a random origin.
+			confirmed.BlockID, confirmed.Refusal = c.identity.BlockID, errEqualOlderValues
+			lookups = append(lookups, newLookup(ambiguousLookup, confirmed))
+		}
 	}
 	if len(c.input.Table.Deduplication.DroppedColumns) > 0 {
 		lookups = append(lookups, newLookup(earlierTokenLookup, c.hasher.MakeTokenIdentity()))
