@@ -82,10 +82,6 @@ func (i *Input) BeginInsert(ctx context.Context, options ingest.Options) (*inges
 		return nil, cmp.Or(confirmError, err)
 	}
 	if !options.Stream.IsZero() {
-		// A batch above the start continues offsets that either table can have sent.
-		if claim, _ := i.state.PlanStreamClaim(i.Views[0].UUID, options.Stream.Name); claim != nil && options.FollowsStart {
-			return nil, errcode.New(errcode.BadArguments, "no record says which Null table has sent the earlier offsets of stream %q; use a new stream name", options.Stream.Name)
-		}
 		if err := i.Catalog.ClaimStream(ctx, i.Views[0].UUID, options.Stream.Name); err != nil {
 			return nil, err
 		}

@@ -58,7 +58,6 @@ type Identifier struct {
 	defaults        defaultsHasher
 	earlierDefaults []*earlierDefaults
 	earlierTypes    []*earlierTypes
-	emptyAsOmitted  *insertid.Hasher
 	skippedValues   hash.Hash           // Of the results of format.ReaderOptions.RecordSkippedValues. Nil while there is none.
 	skippedColumns  skippedColumnHasher // Replaces skippedValues for binary input.
 
@@ -85,9 +84,6 @@ func (s *Service) NewIdentifier(input *insertid.Input, hasher *insertid.Hasher, 
 // Release ends the use of c.
 func (c *Identifier) Release() {
 	c.defaults.release()
-	if c.emptyAsOmitted != nil {
-		c.emptyAsOmitted.Release()
-	}
 	for _, earlier := range c.earlierTypes {
 		earlier.hasher.Release()
 	}
@@ -123,9 +119,6 @@ func (c *Identifier) AddBatch(batch *format.Batch, supplied insertid.SuppliedCol
 			return isListed
 		}
 		c.defaults.addBatch(table.Columns, tableLayout, isListed, supplied, block, c.rowCount)
-	}
-	if !c.input.IsUnordered {
-		c.hashEmptyAsOmitted(batch, supplied)
 	}
 	err = c.hashEarlierDefaults(batch)
 	for _, earlier := range c.earlierTypes {

@@ -92,7 +92,6 @@ func (c *Identifier) ComputeIdentities() {
 	for _, earlier := range c.earlierTypes {
 		c.addEarlierTypeLookup(earlier, scopes[0])
 	}
-	c.addEmptyFieldLookup(scopes[0])
 	if c.hasOtherIdentityIn76083bc() {
 		listed := scopes[0].apply(c.makeContentIdentity(c.hasher, &c.defaults, nil))
 		listed.Refusal = errEqualListedValues
