@@ -8,12 +8,13 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | ID | Case | Outcome | Test |
 | --- | --- | --- | --- |
 | [LOSS-200](bugs/LOSS-200.md) | After two forced catalogs and a void, a merged file lacks an insert, whose replay or retry succeeds without its rows. | **Fixed.** Voids of earlier releases are not repaired. | The scenarios `abandoned-merge-lacks-insert` and `extracted-file-lacks-insert` |
-| [LOSS-201](bugs/LOSS-201.md) | While a shard is down or slow, an insert that reuses a token for other values is acknowledged, and stays outside the table. | **Fixed** by default. It remains in a table that [asks for the queue](queue-opt-in.md), if no replica with the token answers. | `TestOnlyRequestedQueueTakesInserts` |
+| [LOSS-201](bugs/LOSS-201.md) | While a shard is down or slow, an insert that reuses a token for other values is acknowledged, and stays outside the table. | **Fixed** by default. It remains in a table that [asks for the queue](queue-opt-in.md), if no replica with the token answers. | `TestOnlyRequestedQueueTakesInserts`, `TestExpectedFailureResultLacksAcknowledgedInsertWithReusedToken` |
 | [LOSS-20](bugs/LOSS-20.md) | An old disk and an old image of etcd's memory fork a shard while its only current replica is down. | **Fixed** by a wait, [also if the third replica was cut off](isolated-replicas.md). An image that is under 10 s old is [indistinguishable](unfixable-cases.md#equal-to-a-harmless-history). | `TestOldDiskWaitsAfterRevertOfEtcdMemory`, and the scenario `isolated-replica-and-memory-image` |
 | [LOSS-18](bugs/LOSS-18.md) | After a wipe, two replicas start on old copies of their disks while the third is behind. Later inserts are lost. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** from a restart after a wipe. A witness in another shard was not built. | `TestEmptyOrOldDiskDoesNotOutvoteHolder` for the case with an empty disk |
 | [LOSS-202](bugs/LOSS-202.md) | The older of two processes of a node prevails once etcd has forgotten it, and acts like an old disk. | **Fixed** by its exit, or by [a wait](isolated-replicas.md) if one peer was cut off throughout. It is [indistinguishable](unfixable-cases.md#equal-to-a-harmless-history) if the old process has heard that peer, or etcd returns on old data directories. The same wait for the catalog is **not yet attempted**. | `TestFrozenProcessExitsAfterWipeAndRestartOfShard`, `TestPeerThatMissedReplacementWaitsAfterWipe`, `TestExpectedFailureConnectedPairMissesReplacement` |
 | [LOSS-15](bugs/LOSS-15.md), [LOSS-36](bugs/LOSS-36.md) | After a reset, clickhouse-connect sends only the rest of a file, which is stored. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** on a used connection, or if the rest starts with the column names. The other cases are refused. | `TestResetUploadOfClickHouseConnectSavesAllRows`, `TestRowOfPossibleRemainderIsNoHeader` for the refusals |
 | [LOSS-68](bugs/LOSS-68.md) | clickhouse-go loses flushed rows under `WithCloseOnFlush()`, or at a second `Send`. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** for that option, without a token, if the first node fails before it has shared the `Flush`, and if the remainder then repeats the shared rows. Otherwise **fixed** by a refusal on every node, also after a complete attempt. It compares [a sample](bugs/LOSS-68.md#each-attempt-has-its-own-record) of the rows, so a remainder that differs only outside that is saved. | `TestRepeatedSendIsRefusedByOtherNode`, `TestRemainderWithEqualFirstRowIsRefused`, `TestRemainderOfInterruptedRetryIsRefused`, `TestExpectedFailureRemainderWithEqualRowsIsSaved`, `TestGoDriverDiscardsErrorOfCloseOnFlush`, `TestGoDriverOmitsFlushedRowsFromSecondSend` |
+| [LOSS-307](bugs/LOSS-307.md) | Two `Null` tables with one target share their streams, so a producer skips records. | **Fixed** for new views, and by a refusal once a table has claimed the stream. **An attempt failed** for a second producer that sends first: its refusal also stopped the right producer. | `TestNullTablesOfVersion4RefuseStreamOfOther`, `TestExpectedFailureNullTablesOfVersion4ShareStreams` |
 | [LOSS-203](bugs/LOSS-203.md) | A `DELETE` in a test cluster applies to later restores of the original's backups. | **Fixed** | `TestDeleteRecordsOfThreeClusters/histories` |
 | [LOSS-204](bugs/LOSS-204.md) | The first batch of a stream fails and a later one is saved. No gap shows, so the producer skips it. | **Fixed** by a refusal, from finalization on. A producer that begins above 0 has to declare that. | `TestLaterBatchWaitsForFirst` |
 | [LOSS-205](bugs/LOSS-205.md) | An incremental backup succeeds on a damaged base, and cannot be restored. | **Fixed** | `TestStatementsOnThreeShards/incremental` |
@@ -39,7 +40,7 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [WRONG-42](bugs/WRONG-42.md), [WRONG-51](bugs/WRONG-51.md) | clickhouse-connect returns a cut result as whole or as empty. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** for the server: only the driver sees the cut. | `TestOnlyLastChunkEndsBetweenBlocks` for a cut without a proxy |
 | [LOSS-37](bugs/LOSS-37.md), [WRONG-35](bugs/WRONG-35.md), [WRONG-97](bugs/WRONG-97.md) | Two drivers repeat an `INSERT` after a lost reply, which doubles it without a token. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** from a new insert, except for clickhouse-connect's repeat on a new connection to the same node | `TestRepeatedCommandIsStoredOnce` for that exception |
 | [WRONG-86](bugs/WRONG-86.md) | A retry without a token is doubled after overload has refused it for a whole window. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** for the shard. A prototype in the refusing node refused new inserts too. | `TestOnlyTokenOutlastsWindowOfRefusedAdmission`, `TestRetryThatShardNeverSawIsNewAfterWindow` |
-| [LOSS-51](bugs/LOSS-51.md), [WRONG-07](bugs/WRONG-07.md), [WRONG-45](bugs/WRONG-45.md), WRONG-209 | A retry without a token is doubled if an omitted `DEFAULT now()` has changed, or if it is encoded again after `DROP COLUMN`, in another format, or after `MODIFY COLUMN`. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** in the first two cases. **[An attempt failed](unfixable-cases.md#inserts-upgrades-and-clones)** for the empty field of CSV and TSV. **[Fixed](bugs/WRONG-209.md)** by a refusal after `MODIFY COLUMN`, from finalization on, and through three more such statements or 15 other changes. | `TestInsertWithOtherValueOfDefaultIsNew`, `TestInsertWithoutValueOfDroppedColumnIsNew`, `TestAbsentAndEmptySkippedFieldsAreDistinct`, `TestRetryWithOtherValuesIsRefusedAfterLaterChanges` |
+| [LOSS-51](bugs/LOSS-51.md), [WRONG-07](bugs/WRONG-07.md), [WRONG-45](bugs/WRONG-45.md), WRONG-209 | A retry without a token is doubled if an omitted `DEFAULT now()` has changed, or if it is encoded again after `DROP COLUMN`, in another format, or after `MODIFY COLUMN`. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** in the first two cases. **[Two attempts failed](bugs/WRONG-45.md#an-empty-field-in-csv-and-then-in-tsv)** for the empty field of CSV and TSV: one discarded a distinct insert, and a refusal cost 10% to 19% more CPU time, a second shard, and distinct inserts. **[Fixed](bugs/WRONG-209.md)** by a refusal after `MODIFY COLUMN`, from finalization on, and through three more such statements or 15 other changes. | `TestInsertWithOtherValueOfDefaultIsNew`, `TestInsertWithoutValueOfDroppedColumnIsNew`, `TestExpectedFailureRetryInTSVOfEmptyCSVFieldIsDoubled`, `TestRetryWithOtherValuesIsRefusedAfterLaterChanges` |
 | [WRONG-210](bugs/WRONG-210.md) | A retry with a token is stored again after `DROP PARTITION`, and in the other table after `EXCHANGE` or `RENAME`. | **[Indistinguishable](unfixable-cases.md#inserts-upgrades-and-clones)** from a reload after a drop. **Fixed** by a refusal for an hour after `EXCHANGE` and `RENAME`, from finalization on, within [bounds](bugs/WRONG-210.md#the-bounds) that keep reloads working. | `TestRetryWithTokenAcrossRenameIsRefused`, `TestExpectedFailureRetryWithTokenIsStoredAgainAfterDrop` |
 | [WRONG-211](bugs/WRONG-211.md) | After two forced restores, two shards can store the same offsets of a stream. `doubled_ranges` only lists them. | **Fixed** by a stale mark, and a refusal of the reads that forbid stale results. Both last until an operator has corrected the rows. | `TestDoubledOffsetsMarkResultsUntilSkip` |
 | WRONG-212 | `--keep-unproven`, `--omit-unproven` and replays can publish part of an insert, a refused one, or dropped rows. | **[Indistinguishable](unfixable-cases.md#after-a-forced-restore)**. Without the operator's flag the shard refuses or holds. One command that was certain to be wrong is [refused](bugs/WRONG-871.md). | `TestFromPartsStopsAtInsertThatLacksPartition`, `TestFromPartsHoldsRefusedInsertThatWasNotUnstaged`, `TestRestoreFromPartsKeepsExpiredRowsDropped` |

@@ -30,7 +30,7 @@ The verdicts are those of [a model that wrote none of the code](check-documented
 | WRONG-210: a retry with a token after `DROP PARTITION` | An operator drops a partition, and runs its loader again with the same files and tokens. Both can follow the drop at once, or after hours. The server cannot see whether a reply arrived. | Every such reload, which P2 promises. A refusal for a time would be retried, and only delay the same result. | `TestExpectedFailureRetryWithTokenIsStoredAgainAfterDrop` | Stands: a reply that the network loses leaves no trace, and the reload is promised. |
 | WRONG-210: after `EXCHANGE` or `RENAME` | A producer replays its batches into the rebuilt table, which lacks them. Whether that table has the rows under another identity, as after `INSERT ... SELECT`, is not recorded for each token. | That replay, and each load of the same batches into an exchanged staging table. A duplicate would lose their rows. | `TestRetryWithTokenAcrossRenameIsRefused` | **Does not stand**, by reading. The histories are equal, but the earlier table of that name still has the token. A refusal of only those tokens stops replays after a rename, not ordinary traffic. [It is now built](bugs/WRONG-210.md). |
 | WRONG-208: `2027030410` | A Unix time of March 2034. A column of such values equals one of a few seconds in that month. | [About 0.9% of the seconds](ambiguous-input.md) of 15 months | `TestExpectedFailureHourOfTenDigitsIsUnixTime` | Stands: in those months nearly every batch has such a second. |
-| [WRONG-45](bugs/WRONG-45.md): an empty field in CSV, then in TSV | The first insert had no value, and a second has an empty string. [A build that equated them](bugs/LOSS-54.md) discarded one of the distinct inserts `1,` and `1,""`. | Only inserts that differ in that field alone, so this is a failed attempt rather than an impossibility. A lookup like that of [WRONG-209](bugs/WRONG-209.md) was not built: it would hash each insert twice, and give one with an empty string a second shard to depend on, for good. | `TestAbsentAndEmptySkippedFieldsAreDistinct` | Does not stand, as its row says |
+| [WRONG-45](bugs/WRONG-45.md): an empty field in CSV, then in TSV | The first insert had no value, and a second has an empty string. [A build that equated them](bugs/LOSS-54.md) discarded one of the distinct inserts `1,` and `1,""`. | Only inserts that differ in that field alone, so this is a failed attempt rather than an impossibility. A lookup like that of [WRONG-209](bugs/WRONG-209.md) [was built and reverted](bugs/WRONG-45.md#an-empty-field-in-csv-and-then-in-tsv): it hashes each insert twice, and gives one with an empty string a second shard to depend on, for good. | `TestAbsentAndEmptySkippedFieldsAreDistinct` | Does not stand, as its row says |
 | [WRONG-81](bugs/WRONG-81.md): a fallback token of v0.3, in other bytes after the window | An equal insert with another fallback token. [The record cannot show the token.](fallback-token-origin.md#attempts-that-76083bc-has-saved) | Every equal insert with a new fallback token, at any age | `TestFallbackTokenOfPreviousReleaseIsRefusedInOtherBytesAfterWindow` | **Does not stand**, by reading. The histories are equal, but the refusal can be limited to tables without a `DigestKeyID`, like the hold of WRONG-98, and to those with such a default. [It is now built](fallback-token-origin.md#two-refusals-until-finalization), and ends at finalization. |
 | An asynchronous retry across v0.3 and a later build | A second, equal asynchronous insert, which the later build stores by default. In the other direction the retry reaches v0.3, which cannot be changed. | Equal asynchronous inserts, which that default exists to keep | `TestAsynchronousRetryIsNotDoubledAcrossBuilds` | **Does not stand**, by reading; both directions stored 2 rows. To keep the default of v0.3 until one window after finalization would cover both, and treat equal inserts only as that cluster always has. [A refusal is built](fallback-token-origin.md#two-refusals-until-finalization) instead. |
 | CRASH-200: a clone with the original's host names on its etcd | A site is cut off from everything but etcd, and its volumes start elsewhere under the same names. The newer processes must end the older ones. A directory of v0.3 has no address, so its copy equals its own upgrade. | [An ID of the machine](copies.md#what-tells-a-copy-from-the-original) changes at each start of a container, and a cloned machine keeps it. The original cannot just keep running, because both would write to its keys. | `TestRunningShardRefusesUndeclaredClone`, with moved copies | **Did not stand.** The histories are equal, but in both the older processes can still answer through etcd. [The refusal](bugs/CRASH-200.md) stops only the takeover from a site whose three nodes run. With one of them down, it would also abandon the entries of a real replacement, so that case remains. |

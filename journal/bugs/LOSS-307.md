@@ -9,5 +9,6 @@
   - A refusal of all streams of such tables would stop producers whose names are distinct.
 - **A second find:** A model that wrote none of the code looked up an owned stream under the other table. `system.streams` still showed its offsets, so a producer with fewer records sent nothing, and was never refused. That row is now omitted, and the test below failed without this.
 - **What remains:** No record of v0.4 says whose a stream is. If the second producer sends first after the finalization, its batch equals the next one of the right producer, so it skips its records. The right one is then refused, which shows the collision. Direct inserts into the target share these streams without a claim, as documented.
+- **A failed attempt at that:** The commit "Attempt refusals for WRONG-45 and LOSS-307" refused the first claim by a batch that continues earlier offsets, and was reverted. It stops the second producer, but also the right one, whose request is the same: `TestNullTablesOfVersion4RefuseStreamOfOther` failed at its first batch after the finalization. Every running stream of such a target would stop at that command, also with distinct names. Before the finalization, v0.4 cannot read a claim.
 - **Cost:** `SELECT * FROM system.streams` has more rows. The first batch of each claimed stream costs an entry of the catalog, and waits for its quorum. A producer that alternates between two such tables is refused.
 - **Test:** `TestNullTableHasOrdinaryIdentity/streams` (`test/statements`), and `TestNullTablesOfVersion4RefuseStreamOfOther`, which failed on the previous build. `TestExpectedFailureNullTablesOfVersion4ShareStreams` shows what remains.

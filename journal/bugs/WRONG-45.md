@@ -46,6 +46,20 @@ the file would break loads that work. So does Native input with over 4 MiB of ha
 
 No record of 9e569eb has a hash of its bytes, so its retry across both the upgrade and such an `ALTER` is doubled as it was before.
 
+## An empty field in CSV and then in TSV
+
+An unquoted empty CSV field is omitted, and one of TSV is an empty string, so that retry is stored again. [Equating them](LOSS-54.md) discarded a distinct insert.
+A refusal was built too, in the commit "Attempt refusals for WRONG-45 and LOSS-307", and reverted. Each insert without a token also hashed its values with empty strings as omitted, and a match of that identity got code 117.
+It covered only stored `String` columns, and only a retry in TSV. It refused that retry, and had these costs on two shards and three shared cores:
+
+| Ordinary use | Without it | With it |
+| --- | --- | --- |
+| CPU-seconds of the cluster for 12 TSV inserts of 500,000 rows with an often empty column, in three alternate runs | 2.58, 2.57, 2.70 | 2.84, 2.97, 3.20 |
+| Inserts with an empty string that are saved while the other shard is frozen, in one run | 103 of 200 | 69 of 200 |
+| The distinct CSV inserts `1,u,,1` and `1,u,"",1`, where the third column has `DEFAULT 'none'` | Both saved | The second gets code 117 |
+
+Unlike those of [WRONG-209](WRONG-209.md), these costs never end, and every table with a window has them. `TestExpectedFailureRetryInTSVOfEmptyCSVFieldIsDoubled` shows the open case.
+
 ## Test
 
 `TestTypedRetryCountsOnceAfterDropColumn` fails in each of its three cases without the fix. `TestValuesOfSkippedFieldsIdentifyInsert` fails on ae6e74a, and

@@ -110,6 +110,15 @@ func TestExpectedFailureRetryWithOtherValuesIsDoubledAfterFifthModifyColumn(t *t
 	checkRowCount(t, node, "one insert and its retry", 2)
 }
 
+// WRONG-45. The retry is also a distinct insert whose note is the empty string.
+func TestExpectedFailureRetryInTSVOfEmptyCSVFieldIsDoubled(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	replaceTable(t, node, "(note String, id UInt8) ORDER BY id")
+	runStatements(t, node, "INSERT INTO t FORMAT CSV\n,1", "INSERT INTO t FORMAT TSVWithNames\nnote\tid\n\t1")
+	checkRowCount(t, node, "one insert and its retry", 2)
+}
+
 // The third insert has the bytes of a retry of the first, and can arrive at the same time.
 func TestExpectedFailureDistinctEqualInsertWithoutTokenCountsOnce(t *testing.T) {
 	t.Parallel()
