@@ -145,6 +145,7 @@ func newDelimitedReader(dialect dialect, header headerKind, source io.Reader, op
 		name, delimiter, skippedLineCount, detection = "CSV", cmp.Or(options.CSVDelimiter, ','), options.SkipFirstCSVLines, options.CSVHeaderDetection
 	}
 	reader := newRowReader(name, true, source, options)
+	reader.hasEscapes = dialect == dialectEscaped
 	reader.decoder = &delimitedDecoder{
 		declaredTokenizer: tokenizer{dialect: dialect, delimiter: delimiter}, headerDetection: detection,
 		builder: &reader.builder, header: header, skippedLineCount: skippedLineCount, unflattenedFields: unflattenedFields,

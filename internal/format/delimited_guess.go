@@ -36,7 +36,7 @@ func (d *delimitedDecoder) guessLayout(window []byte, start int, isFinal bool) (
 	fitting := slices.DeleteFunc(slices.Clone(candidates), func(candidate tokenizer) bool {
 		// A delimiter that separates nothing must not join the declared fields into the value of a single column.
 		first, err := candidate.scanFilledLine(window, start)
-		return err != nil || !d.hasFieldForEachColumn(first) || len(d.builder.options.Fields) == 1 && declared.filledCount > 1
+		return err != nil || d.splitsEscape(candidate, first) || !d.hasFieldForEachColumn(first) || len(d.builder.options.Fields) == 1 && declared.filledCount > 1
 	})
 	for _, candidate := range fitting { // The decimal comma of "980,5;1" also gives two fields.
 		if d.tokenizer = candidate; d.header == noHeader && d.checkFirstRow(window[start:]) == nil {
@@ -54,6 +54,14 @@ func (d *delimitedDecoder) listTokenizers() []tokenizer {
 		candidates = append(candidates, tokenizer{dialect: dialectCSV, delimiter: delimiter, lineEnd: d.lineEnd})
 	}
 	return candidates
+}
+
+// splitsEscape reports whether candidate differs from TabSeparated by ending a field of first at an escaped tab or line end.
+// One stray backslash would otherwise change the meaning of the quotes and escapes of all rows.
+func (d *delimitedDecoder) splitsEscape(candidate tokenizer, first line) bool {
+	return d.declaredTokenizer.dialect == dialectEscaped && candidate.dialect == dialectCSV &&
+		(candidate.delimiter == d.declaredTokenizer.delimiter || len(first.cells) == 1) &&
+		slices.ContainsFunc(first.cells, func(text string) bool { return strings.HasSuffix(text, `\`) })
 }
 
 func (d *delimitedDecoder) hasFieldForEachColumn(candidate line) bool {

@@ -191,7 +191,7 @@ func (d *MessageDecoder) decodeRows(message []byte) error {
 	builder.precedingRowCount, r.position = -builder.rowCount, 0 // Errors count the rows of the message.
 	if r.buffer = message; r.isText {
 		r.buffer = bytes.TrimPrefix(message, []byte(byteOrderMark))
-		if len(r.buffer) > 0 && r.buffer[len(r.buffer)-1] != '\n' {
+		if r.lacksLineEnd(r.buffer) {
 			d.line = append(append(d.line[:0], r.buffer...), '\n')
 			r.buffer = d.line
 		}

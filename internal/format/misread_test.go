@@ -144,3 +144,26 @@ func TestUnquotedDigitsOfDateAreNoUnixTime(t *testing.T) {
 		{"CSV", "a DateTime, b Date", "20270304-103045,2027-03-04-05:00\n2027-03-04-10:30:45,20270304", "'2027-03-04 10:30:45','2027-03-04';'2027-03-04 10:30:45','2027-03-04'"},
 	}, rejected)
 }
+
+// WRONG-984. ClickHouse accepts and refuses the same input in the format TSV.
+func TestBackslashBeforeSeparatorKeepsRulesOfTabSeparated(t *testing.T) {
+	const fields = "id UInt8, name String, path String"
+	checkReadCases(t, []readCase{
+		{"TSV", fields, "1\ta\tb\\\n", `1,'a','b\n'`},
+		{"TSV", "path String", "b\\\n", `'b\n'`},
+		{"TSV", fields, "1\ta\tb\\\\\\\n", `1,'a','b\\\n'`},
+		{"TSV", fields, "1\ta\tb\\\\\n", `1,'a','b\\'`},
+		{"TSV", "path String", "b\\\\\n", `'b\\'`},
+		{"TSVWithNames", fields, "id\tname\tpath\n1\ta\tb\\\n", `1,'a','b\n'`},
+		{"TSVRaw", "path String", "b\\\n", `'b\\'`},
+		{"CSV", "path String", "b\\\n", `'b\\'`},
+	}, []readCase{
+		{"TSV", fields, "1\ta\tb\\\n2\t\"q\"\tx\\ty\n", "row 1, column path: expected 3 fields"},
+		{"TSV", fields, "1\ta\\\tb\n2\t\"q\"\tx\\ty\n", "row 1, column path: the line has 2 fields"},
+		{"TSV", fields, "1\ta\tb\\", "row 1, column path: the data is truncated"},
+		{"TSV", "path String", "b\\", "row 1, column path: the data is truncated"},
+	})
+	if texts := decodeMessages(t, "TSV", parseFields(t, fields), []byte("1\ta\tb\\\n")); len(texts) != 1 || texts[0] != "1\ta\tb\\n\n" {
+		t.Errorf("the message has the rows %q, expected a path that ends in a line feed", texts)
+	}
+}
