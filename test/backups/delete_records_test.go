@@ -68,7 +68,7 @@ func TestDeleteRecordsOfThreeClusters(t *testing.T) {
 	third := startFixture(t, 1, origin.directory, offsite)
 	for name, test := range map[string]func(origin, second, third *fixture, offsiteDirectory string){
 		"histories": testDeletesOfOtherClusters, "ends": testLostLastRecords, "destinations": testLaterDestination, "mounts": testUnmountedDestination,
-		"copied": testRecordCopiedAfterBackup, "dropped": testCopiesAfterDropOfBackedUpTable,
+		"copied": testRecordCopiedAfterBackup, "dropped": testCopiesAfterDropOfBackedUpTable, "erasure": testBackupAfterRemovalOfRecords,
 	} {
 		origin.runSubtest(name, func(f *fixture) { test(f, second.forTest(f.t), third.forTest(f.t), offsite.Directory) })
 	}
@@ -113,6 +113,20 @@ func testLostLastRecords(origin, second, _ *fixture, _ string) {
 	second.requireRefusedRestore(table, location, "names the last DELETE")
 	require.NoError(origin.t, os.Rename(lastRecord+".lost", lastRecord))
 	origin.requireRestoredIDs(table, location, "[3,4]")
+}
+
+// HANG-985. The last step of an erasure removes the record of the origin, which the object "end" still names.
+func testBackupAfterRemovalOfRecords(origin, second, third *fixture, _ string) {
+	const table, location = "erasure.t", "File('erasure-third')"
+	origin.createPeople(table)
+	origin.runStatements("BACKUP TABLE "+table+" TO File('erasure-first')", "DELETE FROM "+table+" WHERE id = 1 SETTINGS mutations_sync = 2")
+	second.runStatements("RESTORE TABLE "+table+" FROM File('erasure-first')", "ALTER TABLE "+table+" FORGET RESTORED DELETES",
+		"BACKUP TABLE "+table+" TO File('erasure-second')")
+	require.NoError(origin.t, os.Remove(origin.listLineageFiles(origin.directory, table, "*_*")[0]))
+	second.runStatements("BACKUP TABLE "+table+" TO "+location, "DELETE FROM "+table+" WHERE id = 2 SETTINGS mutations_sync = 2")
+	third.requireRestoredIDs(table, location, "[3,4]")
+	// A backup that precedes the removed record still needs it.
+	third.requireRefusedRestore(table, "File('erasure-first')", "lacks the record of the DELETE")
 }
 
 func testLaterDestination(origin, second, third *fixture, offsiteDirectory string) {

@@ -229,37 +229,40 @@ func (c *creation) copyLinkedTables(ctx context.Context, tableUUID string) error
 }
 
 // registerTable makes every later DELETE in the lineage of table reach the destination. Any table of the lineage can take its name.
-func (c *creation) registerTable(ctx context.Context, table *ddl.Table) (endID string, _ error) {
+// end is empty before cluster format version 5.
+func (c *creation) registerTable(ctx context.Context, table *ddl.Table) (end *deletesEnd, _ error) {
 	definition, store := table.Definition, c.location.store
 	ids, err := c.proveOwnDestination(ctx, table)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	statement := &ddl.SetBackupDestination{Destination: store.Name}
 	if statement.DestinationID, err = c.ensureDestinationID(ctx, store, ids); err != nil {
-		return "", err
+		return nil, err
 	}
 	if slices.Contains(ids, statement.DestinationID) {
 		if err := renewDestinationID(ctx, store, statement.DestinationID); err != nil { // Only its owner can set the time of a file.
 			c.Logger.Warn("a BACKUP has not renewed the time of the identity of its destination", "destination", store.Name, "error", err)
 		}
 	}
-	c.markerKey = getMarkerKey(definition, c.root.ID)
+	c.markerKey, end = getMarkerKey(definition, c.root.ID), &deletesEnd{}
 	if err = writeObject(ctx, store, c.markerKey, c.location.path); err == nil && c.root.ClusterFormatVersion != 0 {
-		endID, err = updateEnd(ctx, store, definition, nil)
+		end, err = updateEnd(ctx, store, definition, nil)
 	}
 	if statement.LineageUUID = definition.GetLineageUUID(); err == nil && c.Catalog.GetState().NeedsBackupDestination(statement) {
 		err = hideUnknownOutcome(c.changeCatalog(ctx, statement))
 	}
-	return endID, err
+	return end, err
 }
 
 // prepareTable registers table. Afterwards its attached parts have each insert that was acknowledged before the call.
 func (c *creation) prepareTable(ctx context.Context, table *ddl.Table) (prepared preparedTable, err error) {
 	definition := table.Definition
-	if prepared.endID, err = c.registerTable(ctx, table); err != nil {
+	end, err := c.registerTable(ctx, table)
+	if err != nil {
 		return prepared, err
 	}
+	prepared.endID = end.ID
 	waitContext, cancel := context.WithTimeout(ctx, c.IdleTimeout)
 	defer cancel()
 	if err := c.Host.DrainQueues(waitContext, definition, replica.DrainOptions{}); err != nil {
@@ -274,7 +277,8 @@ func (c *creation) prepareTable(ctx context.Context, table *ddl.Table) (prepared
 	if markerKey := getMarkerKey(definition, c.root.ID); err == nil && !slices.Contains(listing.markerKeys, markerKey) {
 		err = errcode.New(errcode.BadArguments, "the listing of backup destination %s lacks %s, which the statement has written", c.location.store.Name, markerKey)
 	}
-	for _, d := range listing.deletes {
+	// An erasure removes records that end still names. A restore would take those for later deletes unless the horizon has them.
+	for _, d := range slices.Concat(listing.deletes, end.LastDeletes) {
 		prepared.recorded = append(prepared.recorded, d.DeleteID)
 	}
 	return prepared, err

@@ -181,28 +181,28 @@ func (s *Service) writeDeleteRecord(ctx context.Context, store *objectstore.Stor
 	return err
 }
 
-// updateEnd returns the ID of the deletesEnd of a lineage, once that has last. With nil, it renews the time of the object.
+// updateEnd returns the deletesEnd of a lineage, once that has last. With nil, it renews the time of the object.
 // Of two concurrent calls one can be lost. That hides no record, and the attempt that finishes the delete calls it again.
-func updateEnd(ctx context.Context, store *objectstore.Store, table *schema.Table, last *rules.Delete) (string, error) {
+func updateEnd(ctx context.Context, store *objectstore.Store, table *schema.Table, last *rules.Delete) (*deletesEnd, error) {
 	for {
 		end, err := readObject[deletesEnd](ctx, store, getEndKey(table))
 		isAbsent := errors.Is(err, objectstore.ErrNotFound)
 		if isAbsent || errcode.Is(err, errcode.BackupDamaged) {
 			end = &deletesEnd{ID: rand.Text()}
 		} else if err != nil {
-			return "", err
+			return nil, err
 		}
 		if last != nil {
 			isSameHistory := func(d rules.Delete) bool { return d.TableUUID == last.TableUUID && d.ClusterID == last.ClusterID }
 			if slices.ContainsFunc(end.LastDeletes, func(d rules.Delete) bool {
 				return isSameHistory(d) && (d.DeleteID == last.DeleteID || d.Version > last.Version)
 			}) {
-				return end.ID, nil
+				return end, nil
 			}
 			end.LastDeletes = append(slices.DeleteFunc(end.LastDeletes, isSameHistory), *last)
 		}
 		if err := storeObject(ctx, store, getEndKey(table), end, isAbsent); !errors.Is(err, objectstore.ErrExists) {
-			return end.ID, err
+			return end, err
 		}
 	}
 }
