@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
@@ -173,6 +174,9 @@ func (e Extent) Read() ([]byte, error) {
 func wrapFileError(err error) error {
 	if errors.Is(err, os.ErrClosed) {
 		return errcode.New(errcode.NotEnoughSpace, "the temporary files of the query were removed, because parts need the disk space")
+	}
+	if durable.IsDescriptorShortage(err) {
+		return errcode.New(errcode.TooManySimultaneousQueries, "no file descriptor is free for a temporary file of the query; retry later: %w", err)
 	}
 	return errcode.New(errcode.StdException, "access a temporary file of the query: %w", err)
 }

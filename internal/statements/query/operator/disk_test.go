@@ -3,6 +3,7 @@ package operator
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -45,5 +46,18 @@ func TestTemporaryFilesOutliveNeitherCrashNorQuery(t *testing.T) {
 	require.NoError(t, worker.NewReservation().Resize(100))
 	if usedBytes, _ := disk.GetUsage(); usedBytes != 0 || node.GetUsedBytes() != 0 || lateError == nil {
 		t.Errorf("%d bytes of files, %d of memory, error %v; expected none and a refused write", usedBytes, node.GetUsedBytes(), lateError)
+	}
+}
+
+// OTHER-986. The limit of descriptors applies to the whole process, so the test replaces the call that needs one.
+func TestDescriptorShortageOfTemporaryFileIsRetryable(t *testing.T) {
+	_, node := openTestDisk(t, t.TempDir())
+	defer node.Release()
+	for cause, isRetryable := range map[syscall.Errno]bool{syscall.EMFILE: true, syscall.ENFILE: true, syscall.EACCES: false} {
+		file := node.NewTemporaryFile()
+		file.create = func() error { return &os.PathError{Op: "open", Path: "query-1", Err: cause} }
+		if _, err := file.Append([]byte("states")); err == nil || errcode.IsRetryable(err) != isRetryable {
+			t.Errorf("%v gives the error %v with code %d, expected isRetryable = %t", cause, err, errcode.Get(err), isRetryable)
+		}
 	}
 }
