@@ -1,10 +1,16 @@
 package replica
 
 import (
+	"context"
 	"maps"
 	"sync"
+	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/replica/diskbudget"
+	"lodestone.example/lodestone.git/internal/storage/merge"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 // mergeSizes remembers the merges that have outgrown their estimate and then found no space, as after ADD COLUMN with a computed
@@ -49,4 +55,30 @@ func (m *mergeSizes) record(target inventory.File, tableVersion, refusedBytes ui
 		m.byTarget = map[inventory.File]uint64{}
 	}
 	m.byTarget[target] = refusedBytes
+}
+
+// reserveMergeSpace claims the size of sources. If that is not free for the rewrite of a delete, it claims the share of the remaining rows,
+// because that rewrite can be what frees the disk. The reservation grows with the output if the share is too small.
+func (g *group) reserveMergeSpace(
+	ctx context.Context, job inventory.Merge, class scheduler.Class, sources []*part.File, options merge.Options,
+) (*diskbudget.Reservation, error) {
+	reserve := func() (*diskbudget.Reservation, error) {
+		return g.host.budget.Reserve(g.mergeSizes.getReservedBytes(&job, options.Table.Version), false)
+	}
+	reservation, err := reserve()
+	if err == nil || len(sources) != 1 || options.Deletes == nil || job.Target.DeleteVersion <= job.Sources[0].DeleteVersion {
+		return reservation, err
+	}
+	storedRowCount, err := options.Deletes.CountStoredRows(sources[0])
+	if err != nil {
+		return nil, err
+	}
+	worker, remainingRowCount := scheduler.Default.NewTask(class, time.Now()).NewWorker(), storedRowCount
+	err = options.Deletes.VisitDeletedRows(ctx, part.NewReader(options.Table, options.Defaults), sources[0],
+		func() error { return worker.Acquire(ctx) }, func(uint64) bool { remainingRowCount--; return true })
+	if worker.Release(); err != nil {
+		return nil, err
+	}
+	job.SizeBytes = uint64(float64(job.SizeBytes) * float64(remainingRowCount) / float64(max(storedRowCount, 1)))
+	return reserve()
 }

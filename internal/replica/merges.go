@@ -236,7 +236,7 @@ func (g *group) writeMerge(
 	if err := g.files.KeepAbandonedColumns(options.Table, sources...); err != nil {
 		return "", nil, err
 	}
-	reservation, err := g.host.budget.Reserve(g.mergeSizes.getReservedBytes(job, options.Table.Version), false)
+	reservation, err := g.reserveMergeSpace(ctx, *job, class, sources, options)
 	if err != nil {
 		return "", nil, err
 	}

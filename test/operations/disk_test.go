@@ -117,3 +117,19 @@ func TestDiskFilledByAnotherProgram(t *testing.T) {
 	f.waitForHealth(admin.Healthy)
 	f.verifyContent()
 }
+
+// HANG-988. The part has about 8 MB, and 3 MiB are free for merges.
+func TestDeleteOfMostRowsOfLargePartFinishesOnFullDisks(t *testing.T) {
+	t.Parallel()
+	const rowCount = 1_000_000
+	f := startFixtureOnSmallDisks(t, localcluster.Options{})
+	node := f.Nodes[0]
+	node.Query(t, "CREATE TABLE ads.large (day UInt8, id UInt32, hash UInt64) PARTITION BY day ORDER BY id")
+	node.Query(t, fmt.Sprintf("INSERT INTO ads.large SELECT 1, number, cityHash64(number) FROM numbers(%d)", rowCount))
+	node.Query(t, "OPTIMIZE TABLE ads.large FINAL SETTINGS alter_sync = 2")
+	node.Query(t, "SYSTEM SYNC REPLICA ON CLUSTER default ads.large")
+	f.limitFreeSpace(smallDiskBytes/3+3<<20, f.Nodes...)
+	node.MustExecuteWithRetries(t, client.Request{Query: "DELETE FROM ads.large WHERE id % 100 != 0"})
+	node.WaitForResult(t, "SELECT min(is_done) FROM system.mutations WHERE table = 'large'", "1")
+	node.WaitForResult(t, "SELECT count(), sum(id) FROM ads.large", "10000\t4999500000")
+}
