@@ -73,7 +73,7 @@ func (f *workFailures) list() (listed []shard.WorkFailure) {
 	defer f.mutex.Unlock()
 	for work, failed := range f.byWork {
 		if failed.count >= minimumFailedAttempts {
-			listed = append(listed, shard.WorkFailure{Description: work.Effect + ": " + failed.message, Action: work.Action})
+			listed = append(listed, shard.WorkFailure{Description: work.Effect + ": " + failed.message, Action: work.Action, BlocksCatchUp: work.isCatchUp})
 		}
 	}
 	slices.SortFunc(listed, func(a, b shard.WorkFailure) int { return cmp.Compare(a.Description, b.Description) })

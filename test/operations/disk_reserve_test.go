@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/node/server/admin"
 	"lodestone.example/lodestone.git/internal/replica/diskbudget"
 )
 
@@ -53,6 +55,23 @@ func TestExpectedFailureFullReplicaBlocksDropFromSourceOfView(t *testing.T) {
 	release()
 	node.MustExecuteWithRetries(t, client.Request{Query: dropEvenPartition})
 	node.WaitForResult(t, "SELECT (SELECT count() FROM "+table+"), sum(total) FROM ads.days", "300\t200")
+}
+
+// OTHER-987.
+func TestStatusDoesNotPromiseCatchUpOfFullReplica(t *testing.T) {
+	t.Parallel()
+	f := startFixtureOnSmallDisks(t, localcluster.Options{})
+	release := f.limitFreeSpace(smallDiskBytes/4, f.Nodes[2])
+	f.insertBatches(2)
+	status := f.waitForProblem(admin.Degraded, "cannot fetch its missing parts")
+	index := slices.IndexFunc(status.Problems, func(problem admin.Problem) bool {
+		return problem.Node == f.Nodes[2].Name && strings.Contains(problem.Description, "to fetch, out of sync")
+	})
+	if index < 0 || !strings.Contains(status.Problems[index].Action, "cannot catch up") {
+		t.Fatalf("the problems are %+v, expected that %s cannot catch up", status.Problems, f.Nodes[2].Name)
+	}
+	release()
+	f.waitForHealth(admin.Healthy)
 }
 
 // HANG-982. The backup has 16 parts of 0.5 MB. The headroom of inserts is 4.8 MiB.

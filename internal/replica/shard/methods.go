@@ -112,6 +112,8 @@ type WorkFailure struct {
 	Description string `json:"description"`
 	Action      string `json:"action"`
 	IsNotice    bool   `json:"is_notice,omitempty"` // It does not lower the health.
+	// BlocksCatchUp says that the replica cannot get in sync while the work fails.
+	BlocksCatchUp bool `json:"blocks_catch_up,omitempty"`
 }
 
 // IsRecovering reports whether the replica is in the state replication.Recovering.

@@ -434,7 +434,11 @@ func (e *evaluator) evaluateWritableGroup(location Problem, replicas []shard.Gro
 			if replica.Reason != "" {
 				description += "; " + replica.Reason
 			}
-			addProblem(Degraded, replica.Node, description, catchUpAction)
+			action := catchUpAction
+			if action == waitAction && isCatchUpBlocked(replica) {
+				action = "It cannot catch up while its reported work fails. Remove that cause, such as a full disk."
+			}
+			addProblem(Degraded, replica.Node, description, action)
 		}
 	}
 	nodes := e.status.Shards[location.Shards[0]-1].Nodes

@@ -24,3 +24,7 @@ func (e *evaluator) evaluateWork(location Problem, replicas []shard.GroupStatus)
 func hasFailingWork(replica shard.GroupStatus) bool {
 	return slices.ContainsFunc(replica.WorkFailures, func(failure shard.WorkFailure) bool { return !failure.IsNotice })
 }
+
+func isCatchUpBlocked(replica shard.GroupStatus) bool {
+	return slices.ContainsFunc(replica.WorkFailures, func(failure shard.WorkFailure) bool { return failure.BlocksCatchUp })
+}
