@@ -14,11 +14,14 @@ Each keeps an ordinary use working. The first three are cases of the test.
 | No refusal | Ordinary use |
 | --- | --- |
 | After a `TRUNCATE`, or a drop of a partition of the insert | Truncate a staging table, load the same batches, and exchange it. P2 promises that reload. |
-| In a table that was created under the name, or by `OR REPLACE` | Rename the staging table, create it again, and load the same batches. In the catalog this equals a rotation by `RENAME` and `CREATE TABLE`. |
+| In a table that was created under the name, also by `OR REPLACE` or `AS SELECT` | Rename the staging table, create it again, and load the same batches. In the catalog this equals a rotation by `RENAME` and `CREATE TABLE`. |
 | For other values, if both tables have the same columns | Tokens that begin again in each table of a rotation. With other columns the hashes are not comparable, so any record of the token refuses. |
 | Between tables of one lineage | The runbook sends everything since a backup again, under the same tokens. A restored table has the token of each of its rows. |
 | After an hour, and beyond the last four predecessors | A later reload. The hour is the default deduplication window, and uses the clocks of two nodes. |
 | In a shard that the insert queue bypasses | Such a table asks for availability. A token that waits in the queue of a predecessor is not found either. |
+
+**The first version stopped ordinary use,** as an independent test showed. It also checked a table from `CREATE TABLE ... AS SELECT`, which refused the second run of a job that builds its staging table so. And it refused the files that
+`lodestone sql` loads into two tables in turn, whose tokens derive from their content. That command now marks the first attempt of each file. A program that loads two such tables under its own tokens needs the setting: its requests equal the retry.
 
 **Rejected**, on paper. A duplicate in place of the refusal loses the rows of a replay. A copy of the block IDs by `INSERT ... SELECT` is wrong for any query with a filter.
 
@@ -27,4 +30,4 @@ Other inserts only read the time of the last rename. A load of the same batches 
 
 **Left.** The cases of the table; a predecessor that was dropped, which has no records; an exchange of two `Distributed` tables; and an insert that is identified by its content.
 
-**Tests.** `TestRetryWithTokenAcrossRenameIsRefused` fails in its eight cases of a retry without the fix. `TestPredecessorsAreBounded` covers the bounds. `TestExpectedFailureRetryWithTokenIsStoredAgainAfterDrop` shows what is left.
+**Tests.** `TestRetryWithTokenAcrossRenameIsRefused` fails in its seven cases of a retry without the fix. `TestPredecessorsAreBounded` covers the bounds. `TestExpectedFailureRetryWithTokenIsStoredAgainAfterDrop` shows what is left.

@@ -15,10 +15,13 @@ So is `CREATE OR REPLACE TABLE t AS copy` with `INSERT INTO t SELECT * FROM copy
 
 **A wrong first version** took the temporary name of a restore for the first name of the copy, and refused an exchange in the harmless direction.
 
+**An independent test** found that a truncated and reloaded original could never return, which broke a job that exchanges two tables in turn. A `TRUNCATE` since the backup now ends that check.
+It also returned deleted rows by copying the original into its replacement, which now has the check of an exchange. A table that is emptied by `DROP PARTITION` keeps its records, and needs the setting.
+
 **Cost.** The first such copy from each source commits one more entry of the catalog, and each confirms the catalog. It was not measured. A query that only joins or filters by the copy counts as a copy, as it did before.
 After the loss of a cluster every table is a restored one, so a table under the name in its backup is not recorded: ordinary reports would all pay that cost.
 
 **Left.** A `DELETE` in a table that a query has filled. To the catalog, its replacement by an earlier table equals any exchange of two tables, so a refusal would hit every rebuild of a table that has ever had a `DELETE`. That was not built.
-Also left: a source under the name in its backup, the seventeenth source, a backup of the filled table, and a table that was filled before finalization.
+Also left: rows that pass through a `Null` table, or from an original through a third table, a source under the name in its backup, the seventeenth source, a backup of the filled table, and a table that was filled before finalization.
 
 **Tests.** `TestStatementsOnThreeShards/original` and `/filled` fail without the fix. `TestExpectedFailureDeleteOfFilledTableIsNotChecked` shows what is left.

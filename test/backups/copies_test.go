@@ -274,7 +274,8 @@ func testOriginalDoesNotReturnDeletedRows(f *fixture) {
 	f.createPeople("original.t")
 	f.runStatements("BACKUP TABLE original.t TO File('original')", "DELETE FROM original.t WHERE id = 4", "RESTORE TABLE original.t AS original.copy FROM File('original')",
 		exchange, "ALTER TABLE original.t REPEAT RESTORED DELETES", exchange, exchange, "DELETE FROM original.t WHERE id = 1")
-	requireRefusals(exchange, "RENAME TABLE original.t TO original.old, original.copy TO original.t")
+	requireRefusals(exchange, "RENAME TABLE original.t TO original.old, original.copy TO original.t", "INSERT INTO original.t SELECT * FROM original.copy",
+		"ALTER TABLE original.t REPLACE PARTITION tuple() FROM original.copy", "CREATE OR REPLACE TABLE original.t ORDER BY id AS SELECT * FROM original.copy")
 	requireIDs("[2,3]")
 
 	// A second replacement lacks the row by its restore.
@@ -290,6 +291,11 @@ func testOriginalDoesNotReturnDeletedRows(f *fixture) {
 	f.runStatements("RENAME TABLE original.t TO original.live", "RESTORE TABLE original.t AS original.copy FROM File('original')", exchangeLive, "DELETE FROM original.live WHERE id = 2")
 	requireRefusals(exchangeLive)
 	f.runStatements(exchangeLive+" SETTINGS allow_deleted_rows = 1", exchangeLive)
+
+	// After a TRUNCATE, the original has only the rows that have filled it since.
+	f.runStatements("DELETE FROM original.live WHERE id = 3", "TRUNCATE TABLE original.copy",
+		"INSERT INTO original.copy SELECT * FROM original.live", exchangeLive)
+	f.requireResult("SELECT count() FROM original.live WHERE id IN (2, 3)", "0")
 }
 
 // WRONG-913

@@ -2,12 +2,15 @@ package ingest_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
 // makeBatches returns inserts into table whose tokens select several shards.
@@ -22,7 +25,8 @@ func makeBatches(table, tokenPrefix, settings string, firstID int) (requests []c
 // WRONG-210
 func TestRetryWithTokenAcrossRenameIsRefused(t *testing.T) {
 	t.Parallel()
-	nodes := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes
+	cluster := clustertest.Start(t, localcluster.Options{Shards: 2})
+	nodes := cluster.Nodes
 	const definition = "(day UInt8, id UInt32) PARTITION BY day ORDER BY id"
 	const createNext, copyRows, exchange = "CREATE TABLE next " + definition, "INSERT INTO next (day, id) SELECT day, id FROM t", "EXCHANGE TABLES t AND next"
 	node, batches := nodes[0], makeBatches("t", "batch", "", 0)
@@ -35,7 +39,6 @@ func TestRetryWithTokenAcrossRenameIsRefused(t *testing.T) {
 		"exchange":        {createNext, copyRows, exchange},
 		"rename":          {createNext, copyRows, "RENAME TABLE t TO previous, next TO t"},
 		"two renames":     {createNext, copyRows, "RENAME TABLE t TO previous", "RENAME TABLE next TO t"},
-		"as select":       {"RENAME TABLE t TO previous", "CREATE TABLE t " + definition + " AS SELECT * FROM previous"},
 		"two exchanges":   {createNext, copyRows, exchange, "CREATE TABLE third " + definition + " AS SELECT * FROM t", "EXCHANGE TABLES t AND third"},
 		"other columns":   {"CREATE TABLE next (note String, id UInt64, day UInt8) ORDER BY day", copyRows, exchange},
 		"other partition": {createNext, copyRows, exchange, "ALTER TABLE t DROP PARTITION 2"},
@@ -60,6 +63,18 @@ func TestRetryWithTokenAcrossRenameIsRefused(t *testing.T) {
 		resetTables(t, createNext, exchange)
 		checkNewInserts(t, node, makeBatches("t", "batch", "", 10))
 	})
+	t.Run("files", func(t *testing.T) {
+		resetTables(t, createNext)
+		path := filepath.Join(t.TempDir(), "rows.csv")
+		require.NoError(t, os.WriteFile(path, []byte("2,9\n"), 0o600))
+		for range 2 {
+			if result := clustertest.RunCommand(t, "sql", "--config", cluster.ConfigPath, "--table", "next", path); result.ExitCode != 0 {
+				t.Fatalf("exit code %d, expected 0: %s", result.ExitCode, result.Stderr)
+			}
+			node.Query(t, exchange)
+		}
+		checkRowCount(t, node, "the batches and the file", 5)
+	})
 	t.Run("loaded into both", func(t *testing.T) {
 		resetTables(t, createNext)
 		checkNewInserts(t, node, makeBatches("next", "batch", "", 0))
@@ -70,6 +85,7 @@ func TestRetryWithTokenAcrossRenameIsRefused(t *testing.T) {
 		"truncated staging": {exchange, "TRUNCATE TABLE next"},
 		"dropped partition": {exchange, "ALTER TABLE next DROP PARTITION 1"},
 		"replaced staging":  {exchange, "CREATE OR REPLACE TABLE next " + definition},
+		"selected staging":  {exchange, "DROP TABLE next", createNext + " AS SELECT * FROM t WHERE day < 1"},
 		"renamed staging":   {"RENAME TABLE t TO previous, next TO t", "DROP TABLE previous", createNext},
 	} {
 		t.Run(name, func(t *testing.T) {

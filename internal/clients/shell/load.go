@@ -142,6 +142,7 @@ func setToken(request *client.Request, name string, data *io.SectionReader) erro
 		if _, err := io.Copy(hasher, data); err != nil {
 			return err
 		}
+		request.Settings["insert_is_first_attempt"] = "1" // A load into a table that has replaced another is no retry.
 		request.Token = fmt.Sprintf("%s-%x-%x", filepath.Base(name), hasher.Sum128().Bytes(), xxh3.HashString(strings.Join(columns, "\x00")))
 	}
 	return nil

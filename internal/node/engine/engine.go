@@ -151,7 +151,7 @@ type execution struct {
 	progress query.Progress
 	result   Result
 	isWrite  bool // Its queries are never refused for overload.
-	// restoredSources has the restored tables that the query of an insert reads, also through tables that were filled from them. checkCopy sets it.
+	// restoredSources has the ddl.Table.ListRestoredSources of each table that the query of an insert reads. checkCopy sets it.
 	restoredSources []*schema.Table
 }
 

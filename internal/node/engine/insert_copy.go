@@ -129,7 +129,8 @@ func (x *execution) checkLaterDeletes(ctx context.Context, insert *ingest.Insert
 	target := insert.Table()
 	// A restored table under its original name is the one in use, and inserts into other tables read it like any other.
 	if !slices.ContainsFunc(x.restoredSources, func(source *schema.Table) bool {
-		return ddl.IsRestoredCopy(source, target) || source.UUID != target.UUID && !source.Restored.HasSourceName(ddl.GetName(source).String())
+		isCopy := source.Restored != nil && !source.Restored.HasSourceName(ddl.GetName(source).String())
+		return source.UUID != target.UUID && (isCopy || source.GetLineageUUID() == target.GetLineageUUID())
 	}) {
 		return nil
 	}

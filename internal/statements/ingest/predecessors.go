@@ -79,7 +79,7 @@ func (i *Insert) checkPredecessor(ctx context.Context, request insertid.Request,
 		case errors.Is(err, shard.ErrTokenConflict) && hasComparableHashes(predecessor, i.table): // The token was used for other values.
 		case insertid.HasRows(err) || errors.Is(err, shard.ErrTokenConflict) || errors.Is(err, shard.ErrOtherSeed):
 			return errcode.New(errcode.BadArguments, "the token of this insert is saved in table %s, which had the name %s until a recent RENAME or EXCHANGE; "+
-				"nothing was stored; a retry is saved there already; to load these rows into %[2]s too, use a new token or set insert_is_first_attempt = 1",
+				"nothing was stored, and %[2]s lacks these rows unless they were copied; to store them there, use a new token or set insert_is_first_attempt = 1",
 				predecessor.GetQualifiedName(), i.table.GetQualifiedName())
 		default:
 			return errcode.New(errcode.TableIsReadOnly, "table %s had the name %s until a recent RENAME or EXCHANGE, and the lookup of the token in it has failed; "+

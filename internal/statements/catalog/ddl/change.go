@@ -35,7 +35,7 @@ type Change struct {
 	Databases        []*Database `json:"databases,omitempty"`
 	DroppedDatabases []string    `json:"dropped_databases,omitempty"`
 	Tables           []*Table    `json:"tables,omitempty"` // New or changed. A table keeps its operations.
-	// RenameUnixTime is the time of a statement that gives Tables other names, and drops none. It needs cluster format version 5.
+	// RenameUnixTime is the time of a RENAME or an EXCHANGE of Tables. It needs cluster format version 5.
 	RenameUnixTime int64 `json:"rename_unix_time,omitempty"`
 	// The other fields identify tables by UUID.
 	DroppedTables []string                                 `json:"dropped_tables,omitempty"`

@@ -25,9 +25,9 @@ type RecordCopiedSources struct {
 	Sources   []*schema.Table
 }
 
-// ListRestoredSources returns the restored tables whose rows a query of t can read.
+// ListRestoredSources returns the restored tables whose rows a query of t can read, and t itself if it can be the original of one.
 func (t *Table) ListRestoredSources() []*schema.Table {
-	if t.Definition.Restored == nil {
+	if t.Definition.Restored == nil && len(t.BackupDestinations) == 0 {
 		return t.CopiedSources
 	}
 	return append(slices.Clip(t.CopiedSources), t.Definition)
@@ -37,6 +37,12 @@ func (t *Table) ListRestoredSources() []*schema.Table {
 // target, or from a table that had its name. It returns the sources that need a RecordCopiedSources first.
 func (s *State) CheckRestoredSources(sources []*schema.Table, target *Table, formatVersion clusterformat.Version) (unrecorded []*schema.Table, _ error) {
 	for _, source := range sources {
+		if err := s.checkOriginalSource(source, GetName(target.Definition)); err != nil {
+			return nil, err
+		}
+		if source.Restored == nil {
+			continue
+		}
 		replaced := target
 		if source.GetLineageUUID() != target.Definition.GetLineageUUID() {
 			replaced = s.findReplacedTable(source, GetName(target.Definition))
@@ -44,11 +50,15 @@ func (s *State) CheckRestoredSources(sources []*schema.Table, target *Table, for
 		isRecorded := func(recorded *schema.Table) bool {
 			return recorded.UUID == source.UUID && (recorded.HasSuspendedDeletes() || !source.HasSuspendedDeletes())
 		}
-		switch {
-		case replaced != nil:
+		if replaced != nil {
 			if err := s.checkSourceRows(source, replaced, formatVersion); err != nil {
 				return nil, err
 			}
+		}
+		// checkReturningOriginal accepts a truncated original, so only a record shows what has filled it since.
+		isTruncatedOriginal := replaced == target && target.Definition.Restored == nil && target.hasDroppedPartition(nil, source.Restored.GetSourceVersion())
+		switch {
+		case replaced != nil && (!isTruncatedOriginal || source.Restored.HasSourceName(GetName(target.Definition).String())):
 		case formatVersion < clusterformat.Version5 || source.Restored.HasSourceName(GetName(source).String()): // That is no copy, but the table in use.
 		case len(target.CopiedSources)+len(unrecorded) < maximumCopiedSourceCount && !slices.ContainsFunc(slices.Concat(target.CopiedSources, unrecorded), isRecorded):
 			unrecorded = append(unrecorded, source)
@@ -98,21 +108,39 @@ func (p *planner) settleCopiedSources(table *Table) (err error) {
 	return err
 }
 
-// checkReturningOriginal precedes the rename of original, which RESTORE has not created, to name. It fails if a restored table has
+// checkOriginalSource is checkReturningOriginal for a copy of the rows of source. It accepts a restored table.
+func (s *State) checkOriginalSource(source *schema.Table, name sql.TableName) error {
+	if source.Restored != nil {
+		return nil
+	}
+	if original := s.FindTableByUUID(source.UUID); original != nil {
+		return s.checkReturningOriginal(original, name)
+	}
+	return nil
+}
+
+// checkReturningOriginal precedes the move of original, which RESTORE has not created, or of its rows to name. It fails if a restored table has
 // replaced it under that name, and lacks the rows of a DELETE that original has not had.
-func (p *planner) checkReturningOriginal(original *Table, name sql.TableName) error {
+func (s *State) checkReturningOriginal(original *Table, name sql.TableName) error {
 	originalUUID := original.Definition.UUID
-	replaced := p.state.findLastTableWithName(originalUUID, name)
+	replaced := s.findLastTableWithName(originalUUID, name)
 	if replaced == nil || replaced.Definition.Restored == nil {
 		return nil
 	}
 	restored := replaced.Definition.Restored
 	// The name under which the copy was restored belongs to whichever of the two is not in use.
-	if !restored.HasSourceName(name.String()) && (p.state.listNames(replaced)[0] == name || !slices.Contains(p.state.listNames(original), name)) {
+	if !restored.HasSourceName(name.String()) && (s.listNames(replaced)[0] == name || !slices.Contains(s.listNames(original), name)) {
+		return nil
+	}
+	backupVersion := restored.GetSourceVersion()
+	if sources := restored.ListSources(); sources != nil && sources[0].UUID == originalUUID {
+		backupVersion = sources[0].Version
+	}
+	if original.hasDroppedPartition(nil, backupVersion) { // After a TRUNCATE it has no row of that backup.
 		return nil
 	}
 	applied := restored.AppliedDeletes.Add(replaced.Definition.UUID, schema.DeleteRange{Last: math.MaxUint64})
-	for _, member := range slices.Concat(p.state.ListLineage(originalUUID)) {
+	for _, member := range slices.Concat(s.ListLineage(originalUUID)) {
 		memberUUID := member.Definition.UUID
 		for _, d := range member.Deletes {
 			isApplied := slices.ContainsFunc(applied[memberUUID], func(r schema.DeleteRange) bool { return r.After < d.Version && d.Version <= r.Last })

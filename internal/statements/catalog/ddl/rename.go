@@ -21,7 +21,7 @@ const RestorePrefix = "_tmp_restore_"
 type PublishTable struct {
 	*sql.CreateTable
 	StagingName sql.TableName
-	// RestoredSources has the restored tables that the query has read. It is nil with allow_deleted_rows = 1.
+	// RestoredSources has the Table.ListRestoredSources of each table that the query has read. It is nil with allow_deleted_rows = 1.
 	RestoredSources []*schema.Table
 }
 
@@ -56,14 +56,14 @@ func (p *planner) publishTable(statement *PublishTable) error {
 		return err
 	}
 	for _, source := range statement.RestoredSources {
+		if err := p.state.checkOriginalSource(source, name); err != nil {
+			return err
+		}
 		if replaced := p.state.findReplacedTable(source, name); replaced != nil {
 			if err := p.state.checkSourceRows(source, replaced, p.FormatVersion.Get()); err != nil {
 				return err
 			}
 		}
-	}
-	if p.replaced == nil {
-		p.recordRenameTime()
 	}
 	published := p.changeTable(staged.UUID)
 	definition := published.Definition

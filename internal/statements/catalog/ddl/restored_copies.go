@@ -134,7 +134,7 @@ func (s *State) findReplacedTable(table *schema.Table, name sql.TableName) *Tabl
 // checkReplacedTable precedes the rename of table to name. It fails if table can have rows that the last of its lineage with name has deleted.
 func (p *planner) checkReplacedTable(table *Table, name sql.TableName) error {
 	if table.Definition.Restored == nil {
-		return p.checkReturningOriginal(table, name)
+		return p.state.checkReturningOriginal(table, name)
 	}
 	if replaced := p.state.findReplacedTable(table.Definition, name); replaced != nil {
 		return p.state.checkAppliedDeletes(table.Definition, replaced, p.FormatVersion.Get())
