@@ -22,6 +22,9 @@ A replica is *isolated* once it has had no contact for 5 s. It reports that unti
 | One `verified`, which is isolated | Untouched, but without a clock proof, or on an external etcd | The same |
 | Any other | Any | As before |
 
+The catalog's voters had the same gap, which the first version left: new DDL succeeded without the DDL of the replacement, on real processes.
+They now apply both rows. A node counts as isolated there while all its groups are, so the first group with a leader ends the wait, and it needs no state or confirmation of its own. `TestCatalogOfIsolatedPairWaitsAfterWipe` covers that.
+
 ## Options
 
 All were decided by reading. Where a scenario is named, it fails for that option, which a mutation checks.
@@ -53,4 +56,4 @@ That is the intended wait, so the operator now passes the flag there. The simula
 - The old process and its peer hear each other, but nobody else, while the replacement runs. Each has then seen what it sees in an outage of etcd beside one dead node, after which a wipe must resume.
 - The registry is not visibly damaged, but etcd runs on old data directories whose revision is not below the last that the two have read. That equals the outage of the whole network.
 - An isolation that is shorter than 5 s after the last read of etcd is overdue. That takes 2 s, or 0.2 s for each shard above ten.
-- The catalog's voters have no such state. These faults can therefore hide DDL that ran during the isolation, until the node that has it returns. If other DDL has run by then, the copies [have diverged](../docs/catalog.md#giving-up-ddl). `TestExpectedFailureCatalogOfIsolatedPairMissesDDL` shows that new DDL succeeds. No fix was attempted.
+- For the catalog, by reading: a node without tables, or whose monotonic clock has stopped and whose wall clock has not been set, is never isolated. And two `verified` nodes still confirm their copy until one of them has found its key ahead, so statements can miss that DDL while the shard waits.

@@ -244,7 +244,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	})
 	tables, err := catalog.Open(catalog.Config{Topology: nodes, NodeName: n.Name, Directory: n.DataDirectory,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Host: n.host, Shards: shards, Logger: n.Logger, DescribeQuery: view.Describe,
-		CheckProjection: plan.CheckProjection, CheckRollup: plan.CheckRollup, ApplyNodeRecords: n.applyNodeRecords,
+		CheckProjection: plan.CheckProjection, CheckRollup: plan.CheckRollup, ApplyNodeRecords: n.applyNodeRecords, IsIsolated: n.host.IsIsolated,
 		ReportInstallation: n.createWorkReporter("the node cannot apply the catalog, and does not vote on DDL"),
 		Registry:           n.host.GetRegistry(), FormatVersion: n.host.GetFormatVersion, ManualRestore: cluster.Restore == config.RestoreManual})
 	if err != nil {

@@ -57,6 +57,8 @@ type group struct {
 	tableName        atomic.Pointer[string] // Nil until a schema is logged.
 	// idleDeadline is the machine's, as a time.Duration since the start of the host.
 	idleDeadline atomic.Int64
+	// isolationDeadline is the last result of GetIsolationDeadline.
+	isolationDeadline atomic.Int64
 
 	// mutex guards the state machine and everything below. No disk call runs under it. It is released only after the
 	// actions of the delivered events are enqueued, so the files and the journal match the machine after disk.Flush.
@@ -205,6 +207,7 @@ func (g *group) processEvents(events []func()) {
 	g.executeActions(g.machine.TakeActions())
 	g.observeState()
 	g.idleDeadline.Store(int64(g.machine.GetIdleDeadline()))
+	g.isolationDeadline.Store(int64(g.machine.GetIsolationDeadline()))
 	closeSignal(&g.changed)
 }
 

@@ -77,6 +77,17 @@ func (l *links) isRegistryMonitored(now time.Time) bool {
 	return int64(now.Sub(l.startedAt)) < min(l.lineageDeadline.Load(), l.registrationDeadline.Load())
 }
 
+// IsIsolated reports whether the node has groups, and each is isolated as docs/protocol.md defines it. It takes no lock.
+func (h *Host) IsIsolated() bool {
+	groups, elapsed := *h.groups.Load(), time.Since(h.startedAt)
+	for _, g := range groups {
+		if elapsed <= time.Duration(g.isolationDeadline.Load()) {
+			return false
+		}
+	}
+	return len(groups) > 0
+}
+
 func (h *Host) checkRegistration(ctx context.Context, keys etcdstore.IncarnationKeys, attempt int, interval time.Duration) error {
 	registrations, err := keys.ReadRegistrations(ctx, attempt)
 	if err != nil {

@@ -254,13 +254,33 @@ func (f *fixture) wipeAfterMissedReplacement(write func(replacement *clustertest
 	require.NoError(t, errors.Join(isolated.Resume(), frozen.Resume()))
 }
 
-// The voters of the catalog report no isolation. It is correct that DDL waits for the node that has the first database.
-func TestExpectedFailureCatalogOfIsolatedPairMissesDDL(t *testing.T) {
+func TestCatalogOfIsolatedPairWaitsAfterWipe(t *testing.T) {
 	t.Parallel()
-	f, _ := startWithExits(t)
-	f.wipeAfterMissedReplacement(func(replacement *clustertest.Node) { f.query(replacement, "CREATE DATABASE IF NOT EXISTS missed") })
-	f.query(f.Nodes[1], "CREATE DATABASE IF NOT EXISTS later")
-	f.Nodes[1].WaitForResult(t, "SELECT name FROM system.databases WHERE name IN ('missed', 'later')", "later")
+	for name, isHolderLost := range map[string]bool{"holder returns": false, "holder is assumed lost": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, waitForExit := startWithExits(t)
+			holder, isolated, frozen := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+			f.wipeAfterMissedReplacement(func(replacement *clustertest.Node) { f.query(replacement, "CREATE DATABASE IF NOT EXISTS missed") })
+			const statement = "CREATE DATABASE IF NOT EXISTS later"
+			f.waitForStatusText("can prove that their copies are complete")
+			if _, err := isolated.Execute(t, client.Request{Query: statement, Settings: map[string]string{"distributed_ddl_task_timeout": "1"}}); err == nil {
+				t.Fatal("DDL succeeds without the only running copy of the previous statement")
+			}
+			expected := "later"
+			if isHolderLost {
+				f.runRestore(0, "--assume-lost", holder.Name)
+			} else {
+				f.startNodes(holder)
+				waitForExit(frozen)
+				f.startNodes(frozen)
+				expected = "later\nmissed"
+			}
+			f.query(isolated, statement)
+			isolated.WaitForResult(t, "SELECT name FROM system.databases WHERE name IN ('missed', 'later') ORDER BY name", expected)
+			f.insertBatches(isolated, 1)
+		})
+	}
 }
 
 func TestPeerThatMissedReplacementWaitsAfterWipe(t *testing.T) {

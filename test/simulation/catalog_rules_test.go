@@ -60,7 +60,7 @@ var catalogMutations = []mutation{
 	{"witness-ahead-blocks", "two-old-disks", isNotRefused, []edit{{catalogDecide, "d.Witness == WitnessAhead", "false"}}},
 	{"witness-vouches-for-restart", "restart-with-one-node-down", isNotAvailable, []edit{{catalogDecide, "witness != WitnessCurrent", "true"}}},
 	{"running-process-needs-no-witness", "rollback-with-one-node-down", isNotAvailable, []edit{{
-		catalogDecide, "t.verifiedCount >= shardQuorum || ", "",
+		catalogDecide, "t.verifiedCount >= shardQuorum && !mayHaveMissedReplacement || ", "false && mayHaveMissedReplacement || ",
 	}}},
 	{"no-start-over-witness", "empty-directories", isNotRefused, []edit{
 		{catalogDecide, "d.Witness == WitnessAhead", "false"}, {catalogDecide, "o.Witness.mayRecordTables()", "false"},

@@ -42,6 +42,14 @@ func (g *Group) detectIsolation(previous Clock) {
 	}
 }
 
+// GetIsolationDeadline returns the value of Clock.Elapsed after which the replica is isolated, unless an event precedes it.
+func (g *Group) GetIsolationDeadline() time.Duration {
+	if g.isolation.detectedAt != 0 {
+		return 0
+	}
+	return g.isolation.contactAt + IsolationTimeout
+}
+
 // endIsolation follows a confirmation by a leader, or the election of this replica.
 func (g *Group) endIsolation() { g.isolation = isolationState{contactAt: g.clock.Elapsed} }
 

@@ -73,6 +73,7 @@ type Config struct {
 	PeerClient      *peer.Client
 	PeerServer      *peer.Server // Open registers the handlers of the catalog.
 	Host            Host
+	IsIsolated      func() bool // See consensus.Report. It can be nil.
 	Shards          Groups
 	Registry        Registry
 	FormatVersion   clusterformat.Source

@@ -44,6 +44,7 @@ func (c *Catalog) buildReport(acceptor consensus.Acceptor) *consensus.Report {
 		Node: c.node.Name, Shard: c.node.Shard, Position: c.current.Load().getPosition(), Acceptor: acceptor,
 		ShardCount: c.config.Topology.GetShardCount(), HasTables: c.hasTables, DivergedNodes: c.listDivergedNodes(),
 		TicketNumber: c.queue.getPublishedNumber(), StartedGroups: c.unrecordedStarts.listOwn(),
+		IsIsolated: c.config.IsIsolated != nil && c.config.IsIsolated(),
 	}
 	if acceptor.Record.Vote.Base != report.Position.Head {
 		report.Acceptor.Record.Vote.Entry = nil // Its index is decided.

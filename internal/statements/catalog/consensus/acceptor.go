@@ -111,4 +111,7 @@ type Report struct {
 	OmitsKnownEntry bool `cbor:"12,keyasint,omitempty"`
 	// StartedGroups have logged a new table, which the node waits for an entry to record.
 	StartedGroups []manifest.GroupID `cbor:"13,keyasint,omitempty"`
+	// IsIsolated says that the process has heard nobody for some time, and that none of its groups has had a leader since.
+	// It can have missed a second process of a node, or a revert of etcd.
+	IsIsolated bool `cbor:"130,keyasint,omitempty"`
 }

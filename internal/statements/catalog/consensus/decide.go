@@ -130,12 +130,14 @@ func (o Observation) hasEvidence(shard int, witness WitnessState) bool {
 	isEmpty := func(report *Report) bool { return report != nil && !report.Acceptor.Record.HasCaughtUp }
 	// An empty disk can have been one of two holders, and nothing shows that the other one is not an old copy.
 	hasAllDisks := t.caughtUpCount == topology.ReplicaCount || t.caughtUpCount == shardQuorum && hasAssumedLoss(isEmpty)
-	isCompleteAlone := t.verifiedCount >= shardQuorum || hasAllDisks
+	// The third node can have voted with a second process of an isolated one, of which the damage has left no record.
+	mayHaveMissedReplacement := witness == WitnessDamaged && t.isolatedCount == t.verifiedCount && !hasAssumedLoss(func(*Report) bool { return true })
+	isCompleteAlone := t.verifiedCount >= shardQuorum && !mayHaveMissedReplacement || hasAllDisks
 	if witness != WitnessCurrent {
 		return isCompleteAlone
 	}
 	// The witness vouches for an empty or old disk only if it cannot be as old itself.
-	canVouch := !o.Witness.mayBeRolledBack() && (!o.Topology.IsEtcdExternal && !o.Witness.Stored.MayBeReverted || t.verifiedCount > 0)
+	canVouch := !o.Witness.mayBeRolledBack() && (!o.Topology.IsEtcdExternal && !o.Witness.Stored.MayBeReverted || t.verifiedCount > t.isolatedCount)
 	return isCompleteAlone || canVouch && t.caughtUpCount >= shardQuorum ||
 		t.reportCount == topology.ReplicaCount && (canVouch || hasAssumedLoss(isEmpty)) ||
 		t.reportCount == shardQuorum && hasAssumedLoss(func(report *Report) bool { return report == nil })

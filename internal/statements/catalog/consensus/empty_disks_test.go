@@ -74,6 +74,21 @@ func TestWitnessThatMayBeRevertedNeedsVerifiedNode(t *testing.T) {
 	}
 }
 
+func TestIsolatedNodeDoesNotVouchForWitnessThatMayBeReverted(t *testing.T) {
+	// Two verified nodes need no witness, as after a pause of the whole cluster.
+	for verifiedCount, expected := range map[int]error{1: ErrNoEvidence, 2: nil} {
+		o := observeRestartedShard(0)
+		o.Reports, o.Witness.Stored.MayBeReverted = o.Reports[:2], true
+		for index := range verifiedCount {
+			o.Reports[index].Acceptor.IsVerified, o.Reports[index].IsIsolated = true, true
+		}
+		writeWitness(&o, 0)
+		if err := Decide(o).Err; !errors.Is(err, expected) {
+			t.Errorf("verifiedCount %d: error %v, expected %v", verifiedCount, err, expected)
+		}
+	}
+}
+
 func TestEntryOfWitnessNeedsPromiseOrFlag(t *testing.T) {
 	o := observeRestartedShard(0)
 	ballot, entry := Ballot{Counter: 3}, EncodeEntry(Entry{Parent: o.History.GetHead(), Voters: Voters{1}})

@@ -28,6 +28,7 @@ func GetDefaultVoters(shardCount int) Voters {
 // tally counts the reports of one shard.
 type tally struct {
 	reportCount, caughtUpCount, verifiedCount int
+	isolatedCount                             int // Of the verified ones.
 }
 
 func countReports(reports []Report, shard int, trustedProcesses ...uint64) (t tally) {
@@ -41,6 +42,9 @@ func countReports(reports []Report, shard int, trustedProcesses ...uint64) (t ta
 		}
 		if report.Acceptor.IsVerified || slices.Contains(trustedProcesses, report.Acceptor.ProcessID) {
 			t.verifiedCount++
+			if report.IsIsolated {
+				t.isolatedCount++
+			}
 		}
 	}
 	return t
