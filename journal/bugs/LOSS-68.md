@@ -62,6 +62,9 @@ One record for each token could not tell an attempt from its own earlier blocks,
 **Cost.** Those hashes, which were not measured. A retry that changes a sampled row after an interruption gets code 117, and so does a corrected, smaller batch whose own attempt was interrupted. Both need a new token.
 **Left.** A remainder that is not smaller, and equals the flushed rows in the sample. If it equals all of them, it is the request of a whole batch: `TestExpectedFailureRemainderWithEqualRowsIsSaved`. Before finalization, a node still keeps its own entry.
 
+An independent test then lost 900 of 1,000 rows without a fault: an `EXCHANGE` failed the first `Send`, and the key had the UUID of the earlier table. It now has the name (`TestRepeatedSendIsRefusedAfterExchange`).
+So a record also outlasts the drop of its table. If the two tables have different shard counts, other replicas can hold the key, and only the first node refuses.
+
 `TestRemainderOfInterruptedRetryIsRefused`, `TestRemainderWithEqualFirstRowIsRefused` and `TestAbortedBatchRefusesNoReloadAfterItsRetry` fail without it. `TestAttemptsRefuseEachRemainderAndNoWholeBatch` checks 3,000 random histories.
 
 ## Why the server cannot close it

@@ -13,7 +13,7 @@ Each keeps an ordinary use working. The first three are cases of the test.
 
 | No refusal | Ordinary use |
 | --- | --- |
-| After a `TRUNCATE`, or a drop of a partition of the insert | Truncate a staging table, load the same batches, and exchange it. P2 promises that reload. |
+| After a `TRUNCATE`, or a drop of all partitions of the insert | Truncate a staging table, load the same batches, and exchange it. P2 promises that reload. |
 | In a table that was created under the name, also by `OR REPLACE` or `AS SELECT` | Rename the staging table, create it again, and load the same batches. In the catalog this equals a rotation by `RENAME` and `CREATE TABLE`. |
 | For other values, if both tables have the same columns | Tokens that begin again in each table of a rotation. With other columns the hashes are not comparable, so any record of the token refuses. |
 | Between tables of one lineage | The runbook sends everything since a backup again, under the same tokens. A restored table has the token of each of its rows. |
@@ -22,12 +22,13 @@ Each keeps an ordinary use working. The first three are cases of the test.
 
 **The first version stopped ordinary use,** as an independent test showed. It also checked a table from `CREATE TABLE ... AS SELECT`, which refused the second run of a job that builds its staging table so. And it refused the files that
 `lodestone sql` loads into two tables in turn, whose tokens derive from their content. That command now marks the first attempt of each file. A program that loads two such tables under its own tokens needs the setting: its requests equal the retry.
+The drop of any one partition had ended the check, which doubled the rows of the insert in the others.
 
 **Rejected**, on paper. A duplicate in place of the refusal loses the rows of a replay. A copy of the block IDs by `INSERT ... SELECT` is wrong for any query with a filter.
 
 **Cost.** For that hour, one more lookup for each insert with a token. The median of single-row inserts on three cores rose from 2.94, 3.45 and 3.09 ms to 3.11, 3.68 and 3.30 ms (three runs of 300 that alternated between two tables).
 Other inserts only read the time of the last rename. A load of the same batches right after an exchange needs the setting, new tokens or a `TRUNCATE`. The catalog has a new field, so the refusal begins with finalization.
 
-**Left.** The cases of the table; a predecessor that was dropped, which has no records; an exchange of two `Distributed` tables; and an insert that is identified by its content.
+**Left.** The cases of the table; a predecessor that was dropped, which has no records; an exchange of two `Distributed` tables; an insert through a `Null` table; and one that is identified by its content, also with a fallback token. The last two were not attempted.
 
 **Tests.** `TestRetryWithTokenAcrossRenameIsRefused` fails in its seven cases of a retry without the fix. `TestPredecessorsAreBounded` covers the bounds. `TestExpectedFailureRetryWithTokenIsStoredAgainAfterDrop` shows what is left.

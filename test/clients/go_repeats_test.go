@@ -298,6 +298,19 @@ func TestRemainderWithEqualFirstRowIsRefused(t *testing.T) {
 	expectSum(t, nodes[0], 13)
 }
 
+func TestRepeatedSendIsRefusedAfterExchange(t *testing.T) {
+	t.Parallel()
+	node, ctx := startSmallNode(t), withToken(t.Context(), 0)
+	createWritableTable(t, node, "MergeTree")
+	node.Query(t, "CREATE TABLE next AS MergeTree")
+	batch := prepareFlushedBatch(ctx, t, node, []int{3, 1})
+	node.Query(t, "EXCHANGE TABLES MergeTree AND next")
+	expectCode(t, batch.Send(), errcode.TableIsReadOnly)
+	expectCode(t, batch.Send(), errcode.IncorrectData)
+	require.NoError(t, prepareFlushedBatch(ctx, t, node, []int{3, 1}).Send())
+	expectSum(t, node, 4)
+}
+
 // The node of the aborted attempt learns that another one has saved the batch.
 func TestAbortedBatchRefusesNoReloadAfterItsRetry(t *testing.T) {
 	t.Parallel()

@@ -59,6 +59,13 @@ func TestRetryWithTokenAcrossRenameIsRefused(t *testing.T) {
 		})
 	}
 
+	t.Run("one of two partitions", func(t *testing.T) {
+		insert := []client.Request{{Query: "INSERT INTO t VALUES (1, 8), (2, 9)", Token: "two days"}}
+		resetTables(t, createNext)
+		checkNewInserts(t, node, insert)
+		runStatements(t, node, copyRows, exchange, "ALTER TABLE t REPLACE PARTITION 2 FROM next")
+		checkRefusal(t, node, insert[0], errcode.BadArguments, "RENAME or EXCHANGE")
+	})
 	t.Run("other values", func(t *testing.T) {
 		resetTables(t, createNext, exchange)
 		checkNewInserts(t, node, makeBatches("t", "batch", "", 10))

@@ -24,8 +24,9 @@ const (
 
 type batchKey [sha256.Size]byte
 
-func makeBatchKey(userName, tableUUID, token string) batchKey {
-	return sha256.Sum256(fmt.Appendf(nil, "%q %q %s", userName, tableUUID, token))
+// makeBatchKey takes the name of the table, because the repeat after an EXCHANGE or a RENAME reaches another table with that name.
+func makeBatchKey(userName, tableName, token string) batchKey {
+	return sha256.Sum256(fmt.Appendf(nil, "%q %q %s", userName, tableName, token))
 }
 
 // batchCounts describes the blocks with rows that a node has received in one attempt.

@@ -249,7 +249,7 @@ func (s *statement) runInsert(session *engine.Session, parsed *sql.Insert) (err 
 			token = fmt.Sprintf("\x00%q %d %d", s.settings.InsertStream, s.settings.InsertStreamFrom, s.settings.InsertStreamTo)
 		}
 		if s.isClickHouseGo && token != "" {
-			s.batchKey = new(makeBatchKey(session.User.Name, insert.Table().UUID, token))
+			s.batchKey = new(makeBatchKey(session.User.Name, insert.Table().GetQualifiedName(), token))
 			s.batchCounts.AttemptID = max(rand.Uint64(), 1)
 			s.sharedBatch = s.server.startSharedBatch(*s.batchKey, insert.Table().ShardCount)
 		}

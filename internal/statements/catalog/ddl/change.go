@@ -190,7 +190,7 @@ func (s *State) applyChange(change *Change) {
 		s.updateTable(uuid, func(table *Table) {
 			table.Operations = append(table.Operations, operations...)
 			table.removeDroppedCopies()
-			if (&Table{Operations: operations}).hasDroppedPartition(nil, 0) {
+			if (&Table{Operations: operations}).hasDroppedPartitions(nil, 0) {
 				table.CopiedSources = nil
 			}
 			if slices.ContainsFunc(operations, isDetachOrAttach) {

@@ -56,7 +56,7 @@ func (s *State) CheckRestoredSources(sources []*schema.Table, target *Table, for
 			}
 		}
 		// checkReturningOriginal accepts a truncated original, so only a record shows what has filled it since.
-		isTruncatedOriginal := replaced == target && target.Definition.Restored == nil && target.hasDroppedPartition(nil, source.Restored.GetSourceVersion())
+		isTruncatedOriginal := replaced == target && target.Definition.Restored == nil && target.hasDroppedPartitions(nil, source.Restored.GetSourceVersion())
 		switch {
 		case replaced != nil && (!isTruncatedOriginal || source.Restored.HasSourceName(GetName(target.Definition).String())):
 		case formatVersion < clusterformat.Version5 || source.Restored.HasSourceName(GetName(source).String()): // That is no copy, but the table in use.
@@ -136,7 +136,7 @@ func (s *State) checkReturningOriginal(original *Table, name sql.TableName) erro
 	if sources := restored.ListSources(); sources != nil && sources[0].UUID == originalUUID {
 		backupVersion = sources[0].Version
 	}
-	if original.hasDroppedPartition(nil, backupVersion) { // After a TRUNCATE it has no row of that backup.
+	if original.hasDroppedPartitions(nil, backupVersion) { // After a TRUNCATE it has no row of that backup.
 		return nil
 	}
 	applied := restored.AppliedDeletes.Add(replaced.Definition.UUID, schema.DeleteRange{Last: math.MaxUint64})

@@ -40,7 +40,7 @@ func (s *State) rememberRename(before, after *Table, unixTime int64) {
 }
 
 // ListPredecessors returns, the latest first, the tables whose tokens an insert into the partitions of table must not repeat at unixTime.
-// It returns nil where such a repeat is a reload: for a table that was created under its name, and after a drop of one of those partitions.
+// It returns nil where such a repeat is a reload: for a table that was created under its name, and after a drop of all those partitions.
 // A table of the same lineage is no predecessor, because a backup keeps the token of each of its rows.
 func (s *State) ListPredecessors(table *schema.Table, listPartitionIDs func() []string, unixTime int64) (predecessors []*schema.Table) {
 	name, isRenamed := GetName(table), false
@@ -49,7 +49,7 @@ func (s *State) ListPredecessors(table *schema.Table, listPartitionIDs func() []
 		switch {
 		case renamed == nil:
 		case rename.tableUUID == table.UUID && rename.name == name && !isRenamed:
-			if isRenamed = true; renamed.hasDroppedPartition(listPartitionIDs(), rename.tableVersion) {
+			if isRenamed = true; renamed.hasDroppedPartitions(listPartitionIDs(), rename.tableVersion) {
 				return nil
 			}
 		case rename.formerName == name && renamed.Definition.GetLineageUUID() != table.GetLineageUUID() &&
@@ -63,9 +63,11 @@ func (s *State) ListPredecessors(table *schema.Table, listPartitionIDs func() []
 	return predecessors
 }
 
-// hasDroppedPartition reports whether an operation after version has dropped all partitions, or one of partitionIDs.
-func (t *Table) hasDroppedPartition(partitionIDs []string, version uint64) bool {
-	return slices.ContainsFunc((&manifest.Table{Operations: t.Operations}).ListOperationsAfter(version), func(operation manifest.PartitionOperation) bool {
-		return operation.Kind == manifest.DropPartition && (operation.Partition == "" || slices.Contains(partitionIDs, operation.Partition))
-	})
+// hasDroppedPartitions reports whether the operations after version have dropped all partitions, or each of partitionIDs if there are any.
+func (t *Table) hasDroppedPartitions(partitionIDs []string, version uint64) bool {
+	operations := (&manifest.Table{Operations: t.Operations}).ListOperationsAfter(version)
+	isDropped := func(id string) bool {
+		return slices.ContainsFunc(operations, func(o manifest.PartitionOperation) bool { return o.Kind == manifest.DropPartition && o.Partition == id })
+	}
+	return isDropped("") || len(partitionIDs) > 0 && !slices.ContainsFunc(partitionIDs, func(id string) bool { return !isDropped(id) })
 }
