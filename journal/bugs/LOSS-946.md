@@ -8,10 +8,12 @@
 
 **Fix.** Each statement that redefines a view also needs a seal of the whole source with no unarchived insert, as `TRUNCATE` of the source does. It replaces the special case for a new query that can fail.
 
+A second tester then saw 3 rows change in 44 changes of a default: a query that was planned before the last entry could read later inserts. That entry now also raises the `RollupVersion` of both tables, as a change of the query always did.
+
 **Cost.** If inserts continue, a second, small archive follows, in which they get the retryable code 242. Its duration was not measured at scale.
 
 **Rejected.** To keep the earlier definition until the next archive would refuse no insert. But every reader, backup and salvage would then need two queries for one view, and a dropped view would still bind its source.
 
 **Left on disks.** Nothing records which inserts were affected. The changelog says how to check a target.
 
-**Test.** `TestChangeOfViewKeepsRowsThatQueriesHaveReturned`.
+**Tests.** `TestChangeOfViewKeepsRowsThatQueriesHaveReturned`, `TestChangeOfTargetRefusesEarlierPlans`.

@@ -6,6 +6,6 @@
 
 **Cause.** An archive precedes an `ALTER` only if the view reads a changed column. That check omitted added and dropped columns, and searched the formatted query for the name without its escapes.
 
-**Fix.** It searches for each escaped part of the name, and includes tuples and dotted names that appear or disappear, by their first part. A false match only costs an archive.
+**Fix.** It searches for the escaped first part of the name, and includes tuples and dotted names that appear or disappear. A first version required every part for a changed type, and a second tester found that this missed a `Nested` column that is read whole. A false match only costs an archive.
 
 **Test.** `TestChangeOfSourceKeepsEarlierRowsOfView`.

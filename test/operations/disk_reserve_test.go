@@ -57,6 +57,25 @@ func TestExpectedFailureFullReplicaBlocksDropFromSourceOfView(t *testing.T) {
 	node.WaitForResult(t, "SELECT (SELECT count() FROM "+table+"), sum(total) FROM ads.days", "300\t200")
 }
 
+// HANG-928. The archive has about 10 MB, and can use 4.8 MiB of the reserve.
+func TestExpectedFailureLargeArchiveBlocksDropOnFullDisks(t *testing.T) {
+	t.Parallel()
+	f := startFixtureOnSmallDisks(t, localcluster.Options{})
+	node := f.Nodes[0]
+	node.Query(t, "CREATE TABLE source (hash UInt64) ENGINE = MergeTree ORDER BY tuple()")
+	node.Query(t, "CREATE MATERIALIZED VIEW copies ENGINE = MergeTree ORDER BY tuple() AS SELECT hash FROM source")
+	node.Query(t, "INSERT INTO source SELECT cityHash64(number) FROM numbers(1200000)")
+	node.Query(t, "SYSTEM SYNC REPLICA ON CLUSTER default source")
+	release := f.limitFreeSpace(diskbudget.GetReservedBytes(smallDiskBytes)-2<<20, f.Nodes...)
+	_, err := node.Execute(t, client.Request{Query: "TRUNCATE TABLE source SETTINGS distributed_ddl_task_timeout = 5"})
+	if !errcode.Is(err, errcode.TableIsReadOnly) {
+		t.Fatalf("the statement has the error %v, expected code 242 of the known issue", err)
+	}
+	release()
+	node.MustExecuteWithRetries(t, client.Request{Query: "TRUNCATE TABLE source"})
+	node.WaitForResult(t, "SELECT count() FROM copies", "1200000")
+}
+
 // OTHER-987.
 func TestStatusDoesNotPromiseCatchUpOfFullReplica(t *testing.T) {
 	t.Parallel()

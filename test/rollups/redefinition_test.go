@@ -64,4 +64,7 @@ func TestChangeOfSourceKeepsEarlierRowsOfView(t *testing.T) {
 			fmt.Sprintf("INSERT INTO source%d VALUES (1, %s)", index, c.values), fmt.Sprintf("ALTER TABLE source%d %s", index, c.command))
 		expectResult(t, node, fmt.Sprintf("SELECT value FROM target%d", index), c.expected)
 	}
+	runAll(t, node, "CREATE TABLE prices (items Nested(price Float32)) ENGINE = MergeTree ORDER BY tuple()",
+		"CREATE MATERIALIZED VIEW texts ENGINE = MergeTree ORDER BY tuple() AS SELECT toString(items) AS value FROM prices")
+	expectErrors(t, node, map[string]string{"ALTER TABLE prices MODIFY COLUMN items.price Array(Float64)": "would break the materialized view"})
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
@@ -31,6 +32,10 @@ func (c *testCatalog) execute(text string) error {
 	if err != nil {
 		return err
 	}
+	return c.executeStatement(statement)
+}
+
+func (c *testCatalog) executeStatement(statement sql.Statement) error {
 	entry, err := ddl.Plan(c.state, ddl.Request{
 		Statement: statement, UUID: fmt.Sprint("uuid", c.state.Version), ShardCount: 2, DescribeQuery: Describe, CheckRollup: plan.CheckRollup, CheckProjection: plan.CheckProjection,
 		FormatVersion: func() clusterformat.Version { return c.formatVersion },
@@ -117,4 +122,25 @@ func TestChangeOfSiblingViewsNeedsSealedQueue(t *testing.T) {
 		}
 	}
 	c.mustExecute("DROP VIEW single", "CREATE MATERIALIZED VIEW unrelated TO target AS SELECT a FROM other")
+}
+
+// LOSS-946: a query that was planned before the statement must not derive rows from the inserts after it.
+func TestChangeOfTargetRefusesEarlierPlans(t *testing.T) {
+	c := newTestCatalog(t, "CREATE TABLE source (a UInt8) ORDER BY a", "CREATE TABLE target (a UInt8, b UInt8 DEFAULT 1) ORDER BY a",
+		"CREATE MATERIALIZED VIEW v TO target AS SELECT a FROM source")
+	getTable := func(name string) *schema.Table {
+		return c.state.FindTable(sql.TableName{Database: "default", Name: name}).Definition
+	}
+	source := getTable("source")
+	require.NoError(t, c.executeStatement(&ddl.ArchiveStep{SourceUUID: source.UUID, Action: ddl.BeginArchive, SealedPartitionIDs: []string{""}}))
+	require.NoError(t, c.executeStatement(&ddl.ArchiveStep{SourceUUID: source.UUID, Action: ddl.FinishArchive, Version: getTable("source").GetPendingVersion()}))
+	planned := []*schema.Table{getTable("source"), getTable("target")}
+	statement, err := sql.Parse("ALTER TABLE target MODIFY COLUMN b DEFAULT 2")
+	require.NoError(t, err)
+	require.NoError(t, c.executeStatement(&ddl.AfterArchives{Statement: statement, Versions: map[string]uint64{source.UUID: source.Version}}))
+	for _, earlier := range planned {
+		if actual := getTable(earlier.Name).RollupVersion; actual <= earlier.Version {
+			t.Errorf("table %s has the RollupVersion %d, expected more than %d", earlier.Name, actual, earlier.Version)
+		}
+	}
 }

@@ -188,6 +188,12 @@ func (p *planner) requireArchives() error {
 	}
 	for _, rollup := range p.redefinedRollups {
 		removedIDs[rollup.SourceUUID] = []string{""}
+		for _, uuid := range []string{rollup.SourceUUID, rollup.TargetUUID} { // An earlier plan would derive rows from the inserts after the seal.
+			if !slices.Contains(p.change.DroppedTables, uuid) {
+				table := p.changeDefinition(uuid)
+				table.RollupVersion = table.Version
+			}
+		}
 	}
 	for _, uuid := range slices.Sorted(maps.Keys(removedIDs)) {
 		if err := p.consumeSeal(p.state.FindTableByUUID(uuid).Definition, removedIDs[uuid]); err != nil {

@@ -116,9 +116,8 @@ func (p *planner) keepDerivedRows(rollup schema.Rollup, source, altered, previou
 	}
 	// A name can select a column, a field of a tuple, or all arrays of a Nested column, so one that appears or disappears can change its meaning.
 	for _, c := range slices.Concat(ListVisibleColumns(altered), ListVisibleColumns(previous)) {
-		prefix, _, isDotted := strings.Cut(c.Name, ".")
-		isDotted = isDotted || c.Type.Kind == column.KindTuple
-		if altered.IsRollupSource() && isDotted && (altered.FindColumn(c.Name) == nil || previous.FindColumn(c.Name) == nil) && canReadName(rollup.Query, prefix) {
+		isDotted := strings.Contains(c.Name, ".") || c.Type.Kind == column.KindTuple
+		if altered.IsRollupSource() && isDotted && (altered.FindColumn(c.Name) == nil || previous.FindColumn(c.Name) == nil) && canReadName(rollup.Query, c.Name) {
 			if canFail && !couldFail {
 				return errcode.New(errcode.IllegalColumn, "a saved row could make it fail after the change of column %q", c.Name)
 			}
@@ -128,9 +127,10 @@ func (p *planner) keepDerivedRows(rollup schema.Rollup, source, altered, previou
 	return nil
 }
 
-// canReadName reports whether a formatted query contains each dot-separated part of name. That query has escapes in its names.
+// canReadName reports whether a formatted query, whose names have escapes, contains the first part of name. That selects all arrays of a Nested column.
 func canReadName(query, name string) bool {
-	return !slices.ContainsFunc(strings.Split(name, "."), func(part string) bool { return !strings.Contains(query, strings.Trim(sql.QuoteName(part), "`")) })
+	prefix, _, _ := strings.Cut(name, ".")
+	return strings.Contains(query, strings.Trim(sql.QuoteName(prefix), "`"))
 }
 
 // asteriskArgument matches a formatted query in which * can be the argument of a function, and never a multiplication.
