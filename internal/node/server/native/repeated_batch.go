@@ -167,11 +167,6 @@ func (l attemptList) addAttempt(c batchCounts) (_ attemptList, err error) {
 	return l.merge(c), err
 }
 
-// finish returns what remains of l after the attempt with savedID. The others stay, settled, for the nodes that have received them.
-func (l attemptList) finish(savedID uint64) attemptList {
-	return slices.DeleteFunc(l.settle(func(batchCounts) bool { return true }), func(attempt batchCounts) bool { return attempt.AttemptID == savedID })
-}
-
 type unconfirmedBatch struct {
 	key      batchKey
 	attempts attemptList // Not empty.

@@ -113,6 +113,20 @@ func TestAttemptsRefuseEachRemainderAndNoWholeBatch(t *testing.T) {
 	}
 }
 
+func TestRecordThatFollowsSaveRefusesNothing(t *testing.T) {
+	key, server, flushed := makeBatchKey("user", "table", "token"), &Server{}, makeBatchCounts(false, 3)
+	saved := flushed
+	saved.IsComplete = true
+	var attempts *attemptList
+	for _, request := range []sharedBatchRequest{{Key: key, Attempts: attemptList{saved}, IsSaved: true}, {Key: key, Attempts: attemptList{flushed}}} {
+		var err error
+		attempts, err = server.handleSharedBatch(t.Context(), &request)
+		require.NoError(t, err)
+	}
+	_, err := attempts.addAttempt(makeBatchCounts(true, 1))
+	require.NoError(t, err)
+}
+
 func TestBatchListEvictsOldestBatch(t *testing.T) {
 	var list batchList
 	for index := range maxUnconfirmedBatchCount + 1 {

@@ -27,15 +27,13 @@ var sharedBatchMethod = peer.NewMethod[sharedBatchRequest, attemptList]("native.
 type sharedBatchRequest struct {
 	Key      batchKey
 	Attempts attemptList // Empty for a read.
-	SavedID  uint64      // If not 0, the argument of attemptList.finish.
+	// IsSaved settles all attempts. They stay, for the nodes that have received them, and because a record can arrive after this request.
+	IsSaved bool
 }
 
 func (s *Server) handleSharedBatch(_ context.Context, request *sharedBatchRequest) (*attemptList, error) {
 	return new(s.sharedBatches.updateAttempts(request.Key, func(attempts attemptList) attemptList {
-		if attempts = attempts.merge(request.Attempts...); request.SavedID != 0 {
-			return attempts.finish(request.SavedID)
-		}
-		return attempts
+		return attempts.merge(request.Attempts...).settle(func(batchCounts) bool { return request.IsSaved })
 	})), nil
 }
 
@@ -115,33 +113,35 @@ func (b *sharedBatch) scheduleRecord(attempts attemptList, isComplete bool) {
 	case isComplete:
 		b.stopFlushTimer()
 	case b.unsentAttempts.Swap(&attempts) == nil:
-		b.flushTimer = time.AfterFunc(flushDelay, func() { b.recordAttempts(*b.unsentAttempts.Swap(nil)) })
+		b.flushTimer = time.AfterFunc(flushDelay, func() {
+			b.isRecorded.Store(true) // This precedes the Swap, after which flushTimer can be replaced.
+			b.recordAttempts(*b.unsentAttempts.Swap(nil))
+		})
 	}
 }
 
 func (b *sharedBatch) stopFlushTimer() {
 	if b.flushTimer != nil && b.flushTimer.Stop() {
+		b.flushTimer = nil
 		b.unsentAttempts.Store(nil)
 	}
 }
 
 func (b *sharedBatch) recordAttempts(attempts attemptList) {
 	if len(attempts) > 0 {
-		b.isRecorded.Store(true)
 		b.callReplicas(&sharedBatchRequest{Key: b.key, Attempts: attempts})
 	}
 }
 
 // finishAttempt precedes the response, so that the replicas have the counts of a failed attempt before the client can repeat it.
-// savedID is that of the attempt if it has saved rows, and otherwise 0.
-func (b *sharedBatch) finishAttempt(attempts attemptList, savedID uint64) {
+func (b *sharedBatch) finishAttempt(attempts attemptList, isSaved bool) {
 	if b == nil {
 		return
 	}
 	b.stopFlushTimer()
-	if savedID == 0 {
+	if !isSaved {
 		b.recordAttempts(attempts)
-	} else if b.isRecorded.Load() || len(attempts) > 1 {
-		b.callReplicas(&sharedBatchRequest{Key: b.key, Attempts: attempts, SavedID: savedID})
+	} else if b.flushTimer != nil || b.isRecorded.Load() || len(attempts) > 1 { // A remaining timer has fired.
+		b.callReplicas(&sharedBatchRequest{Key: b.key, Attempts: attempts, IsSaved: true})
 	}
 }

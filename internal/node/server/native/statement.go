@@ -392,15 +392,13 @@ func (s *statement) recordBatchCounts() error {
 
 // finishBatch precedes the response to an attempt. Once that has saved rows, the shard refuses other rows under its token.
 func (s *statement) finishBatch(isSaved bool) {
-	var savedID uint64
 	if s.batchKey == nil || s.batchCounts.RowCount == 0 {
 		return
 	}
 	if isSaved {
-		savedID = s.batchCounts.AttemptID
 		s.server.unconfirmedBatches.updateAttempts(*s.batchKey, func(attemptList) attemptList { return nil })
 	}
-	s.sharedBatch.finishAttempt(s.batchAttempts, savedID)
+	s.sharedBatch.finishAttempt(s.batchAttempts, isSaved)
 }
 
 // readBatchData is readData, and records the counts again if an error ends the attempt, because other batches can have evicted them.
