@@ -289,6 +289,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	if err != nil {
 		return err
 	}
+	queryDisk.RepeatRemoval = n.host.RepeatRemoval
 	queryDisk.RegisterMetrics(prometheus.DefaultRegisterer)
 	n.host.GetDiskBudget().SetSpaceReclaimer(queryDisk.ReclaimSpace)
 	queryLog := querylog.New(filepath.Join(n.DataDirectory, "query_log"), querylog.DefaultFileBytes)

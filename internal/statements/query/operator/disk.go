@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -18,8 +19,11 @@ import (
 //
 // A file is unlinked before its first write, so the kernel frees its space when it is closed or the process ends.
 type Disk struct {
+	// RepeatRemoval, if not nil, takes an empty file that could not be unlinked, and calls remove until it succeeds. It is set before the first use.
+	RepeatRemoval func(path string, remove func(context.Context) error)
 	directory     string
 	getSpareBytes func() int64
+	removeFile    func(path string) error // It succeeds for an absent file.
 
 	mutex                   sync.Mutex
 	files                   map[*TemporaryFile]struct{} // The open ones.
@@ -32,7 +36,7 @@ func OpenDisk(directory string, getSpareBytes func() int64) (*Disk, error) {
 	if err := os.RemoveAll(directory); err != nil {
 		return nil, fmt.Errorf("remove the temporary files of earlier queries: %w", err)
 	}
-	return &Disk{directory: directory, getSpareBytes: getSpareBytes, files: map[*TemporaryFile]struct{}{}}, nil
+	return &Disk{directory: directory, getSpareBytes: getSpareBytes, removeFile: os.RemoveAll, files: map[*TemporaryFile]struct{}{}}, nil
 }
 
 // GetUsage returns the size of the open files, and the total of all writes.
@@ -94,7 +98,10 @@ func (m *Memory) NewTemporaryFile() *TemporaryFile {
 		if m.isReleased() { // A worker that has waited for the disk can outlive its query.
 			f.Close()
 		}
-		return os.Remove(f.file.Name())
+		if err = m.disk.removeFile(f.file.Name()); err != nil && m.disk.RepeatRemoval != nil {
+			m.disk.RepeatRemoval(f.file.Name(), func(context.Context) error { return m.disk.removeFile(f.file.Name()) })
+		}
+		return err
 	})
 	return f
 }

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -59,5 +60,21 @@ func TestDescriptorShortageOfTemporaryFileIsRetryable(t *testing.T) {
 		if _, err := file.Append([]byte("states")); err == nil || errcode.IsRetryable(err) != isRetryable {
 			t.Errorf("%v gives the error %v with code %d, expected isRetryable = %t", cause, err, errcode.Get(err), isRetryable)
 		}
+	}
+}
+
+// CRASH-945.
+func TestFailedUnlinkOfTemporaryFileIsRepeated(t *testing.T) {
+	directory := t.TempDir()
+	disk, node := openTestDisk(t, directory)
+	defer node.Release()
+	disk.removeFile = func(string) error { return syscall.EIO }
+	disk.RepeatRemoval = func(_ string, remove func(context.Context) error) {
+		disk.removeFile = os.RemoveAll
+		require.NoError(t, remove(t.Context()))
+	}
+	_, appendError := node.NewTemporaryFile().Append([]byte("states"))
+	if entries, err := os.ReadDir(directory); len(entries) > 0 || err != nil || appendError == nil {
+		t.Errorf("entries %v with the error %v, and the write has the error %v; expected no entry and a failed write", entries, err, appendError)
 	}
 }
