@@ -32,7 +32,7 @@ All were decided by reading. Where a scenario is named, it fails for that option
 | Option | Outcome |
 | --- | --- |
 | An isolated replica becomes `unverified` | Rejected. An outage of the whole network also makes etcd elect a leader, so beside one dead node it would need an operator (`outage-of-network-with-one-replica-down`). |
-| One isolated replica of the two suffices for the wait, as first proposed | Rejected. The other one has had contact, so it would know of a second process of either node. The wait would stop a wipe beside one dead and one paused replica. |
+| One isolated replica of the two suffices for the wait, as first proposed | Rejected. The other one has had contact, so it would know of a second process of either node that has [registered](bugs/LOSS-202.md). The wait would stop a wipe beside one dead and one paused replica. |
 | An outage of etcd alone counts | Rejected. A wipe usually follows one. |
 | Any append ends the isolation | Rejected. A frozen process first reads the appends that were in its socket (`frozen-follower-and-wipe`). The append must therefore repeat a value from the replica's report. |
 | Only a new epoch ends it | Rejected. Two unrelated pauses, days apart in one epoch, would add up (`separate-isolations-and-wipe`). |
@@ -42,9 +42,9 @@ All were decided by reading. Where a scenario is named, it fails for that option
 
 ## Cost
 
-- With one replica down or empty, a shard now waits for it, or for `--assume-lost`, in the first two rows above. Each needs an isolation that has lasted until the other fault, or ended about 2 s before it.
+- With one replica down or empty, a shard now waits for it, or for `--assume-lost`, in the first two rows above. Only a leader ends an isolation for the second row, and that or a peer for the first, so it can precede the damage by a whole outage of etcd ([HANG-951](bugs/HANG-951.md)).
 - A leader whose wall clock is set forward by over 5 s starts a new epoch. So does one that was paused for as long, which had usually lost its epoch anyway.
-- One field in reports and one in appends, both omitted unless a replica is isolated. v0.4 ignores them: it reports no isolation, decides as before, and as a leader ends none.
+- Two fields in reports, and one each in appends and heartbeats, all omitted in a healthy shard. v0.4 ignores them: it reports no isolation, decides as before, and as a leader ends none.
 
 ## The simulated operator
 
@@ -53,7 +53,8 @@ That is the intended wait, so the operator now passes the flag there. The simula
 
 ## What remains
 
-- The old process and its peer hear each other, but nobody else, while the replacement runs. Each has then seen what it sees in an outage of etcd beside one dead node, after which a wipe must resume.
+- A replacement [that never registers](bugs/LOSS-202.md).
+- The old process and its peer hear each other, but nobody else, while the replacement runs or just before their isolation. Each has then seen what it sees in an outage of etcd beside one dead node, after which a wipe must resume.
 - The registry is not visibly damaged, but etcd runs on old data directories whose revision is not below the last that the two have read. That equals the outage of the whole network.
 - An isolation that is shorter than 5 s after the last read of etcd is overdue. That takes 2 s, or 0.2 s for each shard above ten.
 - For the catalog, by reading: a node without tables, or whose monotonic clock has stopped and whose wall clock has not been set, is never isolated. And two `verified` nodes still confirm their copy until one of them has found its key ahead, so statements can miss that DDL while the shard waits.

@@ -13,7 +13,7 @@ ClickHouse here is the embedded 26.7, with `non_replicated_deduplication_window`
 | [LOSS-20](bugs/LOSS-20.md): an image of etcd's memory under 10 s old | Stands, by reading | Its clock is within the tolerance of a healthy coordinator, so the bytes and the times equal those of a restart with one replica down. | Does not apply |
 | LOSS-20: the third replica was cut off since the image | **Did not stand**, and is fixed | The clock proof fails in that history, and was ignored only because the replica is `verified`. That replica also knows that it has not read etcd. [The wait](isolated-replicas.md) needs both signs. | Does not apply |
 | [LOSS-202](bugs/LOSS-202.md): one peer was cut off throughout | **Did not stand**, and is fixed | The two voters have heard neither each other nor etcd for as long as a replacement takes, and can measure that. [They now count as restarted](isolated-replicas.md) beside a damaged registry. | Does not apply |
-| LOSS-202: the old process has heard that peer throughout, or etcd returns on old data directories | Argued by the author of that wait, and not checked | In the first, the two have seen an outage of etcd, a dead node and a wipe: `outage-of-etcd-and-wipe-with-one-replica-down`. In the second, an outage of the network and an election of etcd: `outage-of-network-with-one-replica-down`. Both scenarios must resume. A wait for the second was built, as the mutation `isolated-pair-suffices-with-registry`, and stops that one. | Does not apply |
+| LOSS-202: the old process has heard that peer after both lost etcd, or etcd returns on old data directories | Argued by the author of that wait, and not checked | In the first, the two have seen an outage of etcd, a dead node and a wipe: `outage-of-etcd-and-wipe-with-one-replica-down`. In the second, an outage of the network and an election of etcd: `outage-of-network-with-one-replica-down`. Both scenarios must resume. A wait for the second was built, as the mutation `isolated-pair-suffices-with-registry`, and stops that one. | Does not apply |
 | [LOSS-51](bugs/LOSS-51.md): an omitted `DEFAULT now()` has changed | Stands | A retry and a second event are the same bytes at the same time. | 2 rows. With `today()` unchanged, 1. |
 | LOSS-51: 17 drops of such columns; a salvage after the drop | **Does not stand** | The value is the same there. The cluster had forgotten the column, or did not look. Both are now refused: `TestDropOfVaryingDefaultWaitsForWindowAfterSixteen`, `TestSalvageHoldsInsertAfterDropOfVaryingDefault`. | 2 rows after one drop |
 | [WRONG-07](bugs/WRONG-07.md): encoded again after `DROP COLUMN` | Stands | `(1)` can repeat `(1, 7)` or have been `(1, 8)`. The stored hash covers the dropped value, so a refusal cannot be limited to rows that match. It would stop all inserts without a token for a window after each drop. | 2 rows; 1 without the drop |

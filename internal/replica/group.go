@@ -157,6 +157,7 @@ func (h *Host) readClock() replication.Clock {
 	return replication.Clock{
 		Elapsed: now.Sub(h.startedAt), Wall: now, SchedulingDelay: time.Duration(h.schedulingDelay.Load()),
 		RegistryLatency: time.Duration(h.registryLatency.Load()), IsRegistryMonitored: h.links.isRegistryMonitored(now),
+		PeersWithoutRegistry: h.links.listPeersWithoutRegistry(),
 	}
 }
 

@@ -52,6 +52,8 @@ type linkFrame struct {
 	// Processes is set in the first frame of a stream, and when it has changed.
 	Processes []processReport `cbor:"2,keyasint,omitempty"`
 	Load      load            `cbor:"3,keyasint"`
+	// LacksRegistry is the opposite of the sender's replication.Clock.IsRegistryMonitored.
+	LacksRegistry bool `cbor:"130,keyasint,omitempty"`
 }
 
 // links is the node's contact with the other replicas of its shard, directly and through their registrations.
@@ -65,6 +67,7 @@ type links struct {
 	historyWakeup chan struct{}
 	// The periodic reads of etcd are overdue at these times since startedAt. They need no mutex.
 	lineageDeadline, registrationDeadline atomic.Int64
+	lacksRegistry                         [topology.ReplicaCount]atomic.Bool // That of the last frame of each peer.
 }
 
 type link struct {
@@ -183,7 +186,7 @@ func (h *Host) sendFrames(ctx context.Context, replica int) error {
 	defer stream.Close()
 	for {
 		frame := h.links.takeFrame(replica)
-		frame.Load = h.loads.getLoads()[h.node.Replica]
+		frame.Load, frame.LacksRegistry = h.loads.getLoads()[h.node.Replica], !h.links.isRegistryMonitored(time.Now())
 		if err := stream.Send(frame); err != nil {
 			return err
 		}
@@ -216,6 +219,7 @@ func (h *Host) handleLink(_ context.Context, request *linkRequest, stream *peer.
 		if !h.recordHeartbeat(source, frame.Processes) {
 			continue // The stream stays open, so that its sender can count once another process of the replica is gone.
 		}
+		h.links.lacksRegistry[sender.Replica].Store(frame.LacksRegistry)
 		h.loads.update(sender.Replica, func(reported *load) { *reported = frame.Load })
 		for _, received := range frame.Messages {
 			if g := h.findGroup(received.Table); g != nil && received.Message.From == sender.Replica {

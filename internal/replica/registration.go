@@ -77,6 +77,15 @@ func (l *links) isRegistryMonitored(now time.Time) bool {
 	return int64(now.Sub(l.startedAt)) < min(l.lineageDeadline.Load(), l.registrationDeadline.Load())
 }
 
+func (l *links) listPeersWithoutRegistry() (peers manifest.ReplicaSet) {
+	for replica := range l.lacksRegistry {
+		if l.lacksRegistry[replica].Load() {
+			peers = peers.With(replica)
+		}
+	}
+	return peers
+}
+
 // IsIsolated reports whether the node has groups, and each is isolated as docs/protocol.md defines it. It takes no lock.
 func (h *Host) IsIsolated() bool {
 	groups, elapsed := *h.groups.Load(), time.Since(h.startedAt)

@@ -24,5 +24,8 @@ The frozen process and the isolated peer then forked the shard. A replacement on
 
 **Tests.** `TestPeerThatMissedReplacementWaitsAfterWipe` on real processes, and `isolationScenarios` of the simulator, with a mutation for each rule.
 
-**What remains.** The old process is not frozen, and hears that peer throughout. Or etcd returns on old data directories. [Each equals an ordinary fault](../isolated-replicas.md#what-remains) after which the shard must resume.
+**An open case.** An independent test ran the replacement as a follower without a link to etcd, beside a peer that reached only etcd. That peer is not isolated and sees no registration, so the shard forks.
+The leader could write the process that it counts to that key. That was not attempted. `TestExpectedFailureUnregisteredReplacementIsMissed` shows it.
+
+**What remains besides.** The old process and that peer hear each other after both have lost etcd. Or etcd returns on old data directories. [Each equals an ordinary fault](../isolated-replicas.md#what-remains) after which the shard must resume.
 `TestExpectedFailureConnectedPairMissesReplacement` and `TestExpectedFailureIsolatedPairAcceptsOldEtcdDirectories` show them.

@@ -177,7 +177,7 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 func (g *group) hasIsolatedPair() bool {
 	verified := slices.DeleteFunc(slices.Clone(g.nodes[:]), func(n *node) bool { return n.machine.GetStatus().State != replication.Verified })
 	isIsolated := func(n *node) bool {
-		isReported := n.machine.GetVoteReport().IsolatedAt != 0
+		isReported := n.machine.GetVoteReport().MayLackProcess
 		if isReported && !n.mayBeIsolated {
 			g.fail("%s reports an isolation, but has had contact throughout", names[n.replica])
 		}

@@ -66,6 +66,39 @@ func TestExpectedFailureConnectedPairMissesReplacement(t *testing.T) {
 	})
 }
 
+// r3 reads the registry throughout, where a replacement that does not reach it leaves no key. It is correct that the group waits for r1.
+func TestExpectedFailureUnregisteredReplacementIsMissed(t *testing.T) {
+	requireFork(t, func(s *script, r1, r2, r3 *node) {
+		s.saveNew("3")
+		s.waitForSync(r1, r2, r3)
+		s.schedule(0, func() { s.registry.downUntil = [replicaCount]time.Duration{1: s.now + time.Hour} })
+		resume := runReplacement(s, r2, r1, r3)
+		s.registry.downUntil = [replicaCount]time.Duration{}
+		s.wipeEtcd()
+		resume()
+		r2.scheduleTick(r2.process)
+		s.checkNoLeader()
+	})
+}
+
+// No second process has run, so it is correct that the two survivors resume without r1.
+func TestExpectedFailurePauseAtStartOfOutageNeedsFlag(t *testing.T) {
+	runKnownIssue(t, func(s *script, r1, r2, r3 *node) {
+		s.saveNew("3")
+		r1.crash()
+		s.waitForAnyLeader(r2, r3)
+		r2.pausedUntil = s.now + 2*isolationTime
+		s.runFor(time.Second)
+		s.registry.downUntil = [replicaCount]time.Duration{s.now + time.Hour, s.now + time.Hour, s.now + time.Hour}
+		s.runFor(4 * isolationTime)
+		s.wipeEtcd()
+		s.registry.downUntil = [replicaCount]time.Duration{}
+		s.checkNoLeader()
+		s.assumeLost(r2, r3, r1)
+		r1.start()
+	})
+}
+
 // The registry and both journals end at the same entry. It is correct that the group waits for r1.
 func TestExpectedFailureIsolatedPairAcceptsOldEtcdDirectories(t *testing.T) {
 	requireFork(t, func(s *script, r1, r2, r3 *node) {

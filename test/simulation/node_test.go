@@ -81,6 +81,11 @@ func (p *process) observeContact(clock replication.Clock) {
 func (n *node) readClock() replication.Clock {
 	clock := replication.Clock{Elapsed: n.now - n.stoppedClockDuration, Wall: startTime.Add(n.now + n.clockOffset), SchedulingDelay: n.reportedDelay}
 	clock.IsRegistryMonitored = n.now >= n.registry.downUntil[n.replica]
+	for replica, downUntil := range n.registry.downUntil {
+		if n.now < downUntil {
+			clock.PeersWithoutRegistry = clock.PeersWithoutRegistry.With(replica)
+		}
+	}
 	if n.now < n.starvedUntil {
 		clock.SchedulingDelay = starvedPeriod - tickInterval/2
 	}

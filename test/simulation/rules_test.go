@@ -273,7 +273,13 @@ var mutations = []mutation{
 		"protocol/replication/isolation.go", "return isRegistryDamaged &&", "return (true || isRegistryDamaged) &&",
 	}}},
 	{"stopped-clock-shows-isolation", "stopped-clocks-and-wipe", adoptsLess + "|" + appliesOther, []edit{{
-		"protocol/replication/isolation.go", "isolated = isolated.With(index)", "",
+		"protocol/replication/isolation.go", " || isClockBehind(second, first.UnixTime)", "",
+	}}},
+	{"isolation-in-outage-of-etcd-is-harmless", "pause-during-outage-of-etcd-and-wipe", noLeader, []edit{{
+		"protocol/replication/isolation.go", "s.mayLackProcess || !s.isRegistryDown", "true",
+	}}},
+	{"voter-with-contact-vouches", "successive-pauses-after-wipe", noLeader, []edit{{
+		"protocol/replication/isolation.go", "s.mayLackProcess = false", "",
 	}}},
 	{"clock-step-shows-isolation", "stepped-clock-and-wipe", adoptsLess + "|" + appliesOther, []edit{{
 		"protocol/replication/isolation.go", "|| g.clock.Wall.Round(0)", "|| false && g.clock.Wall.Round(0)",

@@ -40,6 +40,8 @@ var isolationScenarios = []scenario{
 		s.wipeEtcd()
 		s.waitForAnyLeader(r2, r3)
 	}},
+	{name: "pause-during-outage-of-etcd-and-wipe", run: runPauseDuringOutageOfEtcdAndWipe},
+	{name: "successive-pauses-after-wipe", run: runSuccessivePausesAfterWipe},
 	{name: "separate-isolations-and-wipe", run: runSeparateIsolationsAndWipe},
 }
 
@@ -148,6 +150,35 @@ func runOutageOfEtcdAndWipeWithOneReplicaDown(s *script, r1, r2, r3 *node) {
 	s.runFor(time.Minute)
 	s.wipeEtcd()
 	s.registry.downUntil = [replicaCount]time.Duration{}
+	s.waitForAnyLeader(r2, r3)
+}
+
+// The pause of r2 also leaves r3 without any contact.
+func runPauseDuringOutageOfEtcdAndWipe(s *script, r1, r2, r3 *node) {
+	s.saveNew("3")
+	r1.crash()
+	s.waitForAnyLeader(r2, r3)
+	s.registry.downUntil = [replicaCount]time.Duration{s.now + time.Hour, s.now + time.Hour, s.now + time.Hour}
+	s.runFor(3 * time.Second)
+	r2.pausedUntil = s.now + isolationTime
+	s.runFor(2 * isolationTime)
+	s.wipeEtcd()
+	s.registry.downUntil = [replicaCount]time.Duration{}
+	s.waitForAnyLeader(r2, r3)
+}
+
+// No leader ends the first isolation, because the restore is manual.
+func runSuccessivePausesAfterWipe(s *script, r1, r2, r3 *node) {
+	runManualRestore(s, r1, r2, r3)
+	s.waitForSync(r1, r2, r3)
+	r1.crash()
+	s.wipeRegistry("")
+	for _, n := range []*node{r2, r3} {
+		s.runFor(electionTime)
+		n.pausedUntil = s.now + isolationTime
+		s.runFor(isolationTime)
+	}
+	r2.commandRestore(replication.RestoreCommand{})
 	s.waitForAnyLeader(r2, r3)
 }
 

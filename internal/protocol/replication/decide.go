@@ -59,7 +59,7 @@ type reporters struct {
 	// voters have a journal that nothing shows to be old. An empty, replaced or old disk is no evidence.
 	voters               manifest.ReplicaSet
 	verified             manifest.ReplicaSet
-	isolated             manifest.ReplicaSet // Those of verified that findIsolatedReplicas returns.
+	isolated             manifest.ReplicaSet // Those of verified that report an isolation.
 	hasJournal, hasFiles bool
 	hasUnloggedFile      bool // See Evidence.isUnlogged.
 }
@@ -203,6 +203,9 @@ func (e *Evidence) classifyReporters(disks manifest.Disks) (replicas reporters) 
 		replicas.all = replicas.all.With(replica)
 		if report.State == Verified {
 			replicas.verified = replicas.verified.With(replica)
+			if report.IsolatedAt != 0 {
+				replicas.isolated = replicas.isolated.With(replica)
+			}
 		}
 		if report.State == Verified || report.State == Unverified && !isOldDisk {
 			replicas.voters = replicas.voters.With(replica)
@@ -210,7 +213,6 @@ func (e *Evidence) classifyReporters(disks manifest.Disks) (replicas reporters) 
 		replicas.hasJournal = replicas.hasJournal || replicas.voters != 0 || report.Last.Index > 0
 		replicas.hasFiles = replicas.hasFiles || report.HasFiles
 	}
-	replicas.isolated = e.findIsolatedReplicas(replicas.verified)
 	return replicas
 }
 

@@ -332,7 +332,7 @@ func (g *Group) handleVote(from int, vote *Vote) {
 	if c == nil || c.phase != voting || c.round != vote.Round {
 		return
 	}
-	g.isolation.lacksLinkToLeader = vote.IsLeaderElected
+	g.recordVoterContact(vote)
 	if vote.IsLeaderElected { // This replica can lack a link to that leader.
 		g.election.isRestoreRequested = false
 	}

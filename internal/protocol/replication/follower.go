@@ -197,7 +197,7 @@ func (g *Group) describeJournal() Report {
 	return Report{
 		Process: g.config.Process, DiskID: g.config.DiskID, State: g.getState(),
 		Promised: g.state.Promised, Last: g.log.getLast().Position, Applied: g.manifest.Head.Position,
-		UnixTime: g.clock.Wall.Unix(), IsolatedAt: g.isolation.detectedAt,
+		UnixTime: g.clock.Wall.Unix(), IsolatedAt: g.isolation.detectedAt, MayLackProcess: g.isolation.mayLackProcess,
 	}
 }
 

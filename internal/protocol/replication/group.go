@@ -95,6 +95,8 @@ type Clock struct {
 	RegistryLatency time.Duration
 	// IsRegistryMonitored says that the node's periodic reads of the lineage and of its shard's processes are not overdue.
 	IsRegistryMonitored bool
+	// PeersWithoutRegistry holds the replicas whose last heartbeat has said that theirs are.
+	PeersWithoutRegistry manifest.ReplicaSet
 }
 
 // Disk is what a replica finds when it starts.

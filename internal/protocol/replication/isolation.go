@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"math"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -23,6 +24,10 @@ type isolationState struct {
 	// lacksLinkToLeader says that the last vote has named a leader which this replica does not reach. The link to that voter
 	// is then no contact, because the two others commit entries without this replica.
 	lacksLinkToLeader bool
+	// mayLackProcess says that a node can have had a second process during the isolation. It implies detectedAt.
+	mayLackProcess bool
+	// isRegistryDown says that at contactAt neither the node nor a peer that it heard reached the registry, without which no process commits.
+	isRegistryDown bool
 }
 
 // detectIsolation follows the change of the clocks from previous, and precedes the events. After a pause, those can be old.
@@ -30,11 +35,12 @@ type isolationState struct {
 func (g *Group) detectIsolation(previous Clock) {
 	s, now := &g.isolation, g.clock.Elapsed
 	if now-s.contactAt > IsolationTimeout || g.clock.Wall.Round(0).Sub(previous.Wall.Round(0)) > IsolationTimeout {
-		s.detectedAt = now
+		s.detectedAt, s.mayLackProcess = now, s.mayLackProcess || !s.isRegistryDown
 	}
 	reachableCount := g.getReachable().Len()
 	if g.clock.IsRegistryMonitored || reachableCount == replicaCount || reachableCount == quorumSize && !s.lacksLinkToLeader {
-		s.contactAt = now
+		peersWithRegistry := g.getReachable() &^ g.clock.PeersWithoutRegistry.With(g.config.Replica)
+		s.contactAt, s.isRegistryDown = now, !g.clock.IsRegistryMonitored && peersWithRegistry == 0
 	}
 	// A rollback can make the guard of this epoch hold again, so only Decide may continue it.
 	if s.detectedAt != 0 && g.leadership != nil {
@@ -42,39 +48,52 @@ func (g *Group) detectIsolation(previous Clock) {
 	}
 }
 
-// GetIsolationDeadline returns the value of Clock.Elapsed after which the replica is isolated, unless an event precedes it.
+// GetIsolationDeadline returns the value of Clock.Elapsed after which Report.MayLackProcess holds, unless an event precedes it.
 func (g *Group) GetIsolationDeadline() time.Duration {
-	if g.isolation.detectedAt != 0 {
+	if g.isolation.mayLackProcess {
 		return 0
+	}
+	if g.isolation.isRegistryDown {
+		return math.MaxInt64
 	}
 	return g.isolation.contactAt + IsolationTimeout
 }
 
 // endIsolation follows a confirmation by a leader, or the election of this replica.
-func (g *Group) endIsolation() { g.isolation = isolationState{contactAt: g.clock.Elapsed} }
-
-// findIsolatedReplicas returns those of the verified replicas that report an isolation. Beside one, it adds a replica whose
-// wall clock is behind, because both clocks of a paused virtual machine can have stopped.
-func (e *Evidence) findIsolatedReplicas(verified manifest.ReplicaSet) (isolated manifest.ReplicaSet) {
-	for replica, report := range e.Reports {
-		if !verified.Has(replica) || report.IsolatedAt == 0 {
-			continue
-		}
-		isolated = isolated.With(replica)
-		for index, other := range e.Reports {
-			if verified.Has(index) && report.UnixTime-other.UnixTime > int64(IsolationTimeout/time.Second) {
-				isolated = isolated.With(index)
-			}
-		}
-	}
-	return isolated
+func (g *Group) endIsolation() {
+	g.isolation = isolationState{contactAt: g.clock.Elapsed, isRegistryDown: g.isolation.isRegistryDown}
 }
 
-// mayHaveMissedReplacement reports whether the verified replicas are no evidence that the absent one has committed nothing
+// recordVoterContact takes a vote of the running campaign. A voter that has kept contact knows of every second process, and its
+// heartbeats pass that on. A campaign from before the end of the isolation can have buffered votes.
+func (g *Group) recordVoterContact(vote *Vote) {
+	s := &g.isolation
+	s.lacksLinkToLeader = vote.IsLeaderElected
+	if voter := &vote.Report; voter.State == Verified && !voter.MayLackProcess && !isClockBehind(voter, g.clock.Wall.Unix()) && g.candidacy.startedAt > s.detectedAt {
+		s.mayLackProcess = false
+	}
+}
+
+// isClockBehind reports whether the sender of report can be a virtual machine whose clocks have stopped during a pause.
+func isClockBehind(report *Report, unixTime int64) bool {
+	return unixTime-report.UnixTime > int64(IsolationTimeout/time.Second)
+}
+
+// mayHaveMissedReplacement reports whether two verified replicas are no evidence that the third has committed nothing
 // without them. It can have done so with a second process of one of their nodes while both were isolated, and the damage
 // to the registry has erased the record of that.
 func (e *Evidence) mayHaveMissedReplacement(decision Decision, replicas reporters) bool {
+	var pair []*Report
+	for replica, report := range e.Reports {
+		if replicas.verified.Has(replica) {
+			pair = append(pair, report)
+		}
+	}
+	isIsolatedPair := func(first, second *Report) bool {
+		return first.MayLackProcess && (second.MayLackProcess || isClockBehind(second, first.UnixTime))
+	}
 	isRegistryDamaged := decision.RegistryProblem != "" || !e.Image.IsUntouched
 	hasStarted := decision.Adopted.Index > 0 // The registry of a new group is absent without any damage.
-	return isRegistryDamaged && hasStarted && replicas.isolated.Len() == quorumSize && replicas.voters != manifest.AllReplicas
+	return isRegistryDamaged && hasStarted && replicas.voters != manifest.AllReplicas &&
+		len(pair) == quorumSize && (isIsolatedPair(pair[0], pair[1]) || isIsolatedPair(pair[1], pair[0]))
 }

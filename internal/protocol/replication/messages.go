@@ -86,7 +86,8 @@ type Report struct {
 	MinHeldEpoch       manifest.Epoch `cbor:"125,keyasint,omitzero"`
 	IsSalvageAfterLoss bool           `cbor:"126,keyasint,omitzero"`
 	// IsolatedAt is 0 unless the process has been isolated since a leader last reached it. See isolationState.detectedAt.
-	IsolatedAt time.Duration `cbor:"130,keyasint,omitzero"`
+	IsolatedAt     time.Duration `cbor:"130,keyasint,omitzero"`
+	MayLackProcess bool          `cbor:"131,keyasint,omitzero"` // See isolationState.
 
 	// The answer to the appends of Epoch.
 	Epoch          manifest.Epoch `cbor:"13,keyasint,omitzero"`
