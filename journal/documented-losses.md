@@ -50,7 +50,7 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [WRONG-105](bugs/WRONG-105.md) | An omitted `Date32` is 1970-01-01, where ClickHouse often has 1900-01-01. | **Fixed** for columns from cluster format version 5. Older ones keep their values. | `TestAbsentDate32IsMinimumDate` |
 | [WRONG-215](bugs/WRONG-215.md) | A `SummingMergeTree` shows a key with zero sums depending on the plan. `ReplacingMergeTree` breaks ties by value. Date functions wrap out of range. | **Fixed** for the zero sums. The ties stay, because inserts into different shards have no order. Dates wrap in ClickHouse too, and 3 of 112 such calls differ. | `TestZeroSumsDoNotDependOnPlan`, `TestOmittedKeyFailsNoExpression` |
 | [WRONG-216](bugs/WRONG-216.md) | `SELECT *` on a node that was briefly unreachable lacks a column that was just added. | **Fixed**. | `TestAsteriskOnLaggingNodeHasAddedColumn`, `TestLaggingNodePlansWithCurrentColumns` |
-| [CRASH-200](bugs/CRASH-200.md) | A clone with the original's host names, or of a directory of v0.3, ends the original's nodes on the same etcd. | **Fixed** by a refusal of the clone, from finalization on, if all three nodes of the shard run. With one down, the copies equal a replacement that runs with that node. | `TestRunningShardRefusesUndeclaredClone`, `TestExpectedFailureUndeclaredCloneEndsIncompleteShard` |
+| [CRASH-200](bugs/CRASH-200.md) | A clone with the original's host names, or of a directory of v0.3, ends the original's nodes on the same etcd. | **Fixed** by a refusal of the clone, from finalization on, if all three nodes of the shard run. With one down, the copies equal a replacement that runs with that node. DDL in the clone before its refusal still makes the catalog wait. | `TestRunningShardRefusesUndeclaredClone`, `TestExpectedFailureUndeclaredCloneEndsIncompleteShard` |
 | [CRASH-14](bugs/CRASH-14.md) | A frozen, replaced process resumes after a wipe and restarts, and its replacement exits. | **Fixed** with [LOSS-202](bugs/LOSS-202.md), apart from what remains of that | `TestFrozenProcessExitsAfterRestartOfPeers` |
 | [LOSS-25](bugs/LOSS-25.md) | Before the upgrade from v0.3 is finalized, a crafted `INSERT ... SELECT` can make another insert count as a duplicate. | **Fixed** by a refusal on upgraded nodes. A record from before finalization matches by its sums until its window ends. | `TestRetryCountsOnceAcrossBuildsAndFinalization` |
 | CRASH-201 | The catalog has Kafka passwords in clear text. One key on every machine gives full access for ten years. | **Deferred.** A key for each node, and passwords outside the catalog, are features, which this release does not add. | `TestExpectedFailureCatalogHasKafkaPasswordInClearText` |

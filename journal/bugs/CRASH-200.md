@@ -24,4 +24,4 @@ A process that is partitioned just as it is replaced exits one check later. The 
 
 - A shard with a node down, before finalization, or with clocks that differ by over 5 s still loses its processes to the clone. `TestExpectedFailureUndeclaredCloneEndsIncompleteShard` shows the first.
 - The clone runs for up to three checks, which is 4.5 s, or 0.45 s for each shard above ten. The original's inserts can be refused meanwhile. DDL in the clone during that time reaches the shared key of the catalog, which the original's voters never overwrite.
-  An independent test showed that in 6 of 6 trials: the catalog waits until the registry is erased. No fix was attempted, and no test has it, because the DDL must win a race with the refusal.
+  An independent test showed that in 6 of 6 trials: the catalog waits until the registry is erased. No fix was attempted. `TestExpectedFailureDDLOfCloneBlocksCatalogOfOriginal` shows it.

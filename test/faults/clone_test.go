@@ -14,6 +14,7 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/replica/etcdstore"
 )
 
 // requireCommand runs the executable, and checks its exit code and that its output contains expectedText.
@@ -175,6 +176,34 @@ func TestExpectedFailureUndeclaredCloneEndsIncompleteShard(t *testing.T) {
 	case <-time.After(clustertest.Timeout):
 		t.Fatal("both nodes of the original still run")
 	}
+}
+
+// The pause lets the DDL of the copies precede their refusal, which the deletion of their registrations stands for.
+// It is correct that the original, which has kept running, takes DDL.
+func TestExpectedFailureDDLOfCloneBlocksCatalogOfOriginal(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	f.insertBatches(f.Nodes[0], 1)
+	f.verifyReplicas()
+	directories, clonePath := f.copyNodes(), f.writeConfig(f.reserveNodePorts())
+	f.startNodes(f.Nodes...)
+	requireCommand(t, 0, "HEALTHY", "status", "--config", f.ConfigPath, "--wait", "1m")
+	for _, node := range f.Nodes {
+		require.NoError(t, node.Pause())
+	}
+	clone, stopClone := f.startCopies(clonePath, directories, "--move")
+	clone.WaitForResult(t, "SELECT 1", "1")
+	f.query(clone, "CREATE DATABASE IF NOT EXISTS staging")
+	stopClone()
+	_, err := f.WipeRegistry(t.Context(), etcdstore.GetClusterPrefix(f.Config.BuildTopology().GetRegistryName())+"incarnations/")
+	require.NoError(t, err)
+	for _, node := range f.Nodes {
+		require.NoError(t, node.Resume())
+	}
+	clustertest.WaitUntil(t, "the catalog waits for an operator", func() error {
+		output := clustertest.RunCommand(t, "status", "--config", f.ConfigPath).Stdout
+		return findText(output, "the catalog can lack DDL: the registry")
+	})
 }
 
 func TestAdoptRegistryContinuesAfterThreeOldDisks(t *testing.T) {
