@@ -22,4 +22,4 @@ The mark and the refusal also cover the pause after `--abandon-ddl`, in which a 
 **Cost.** A leader visits the streams of its shard once for each version of the table. The mark also keeps `insert_queue = 0` waiting, as that of a pending salvage does.
 `INSERT ... SELECT` and `REPLACE PARTITION` cannot read the table until the operator's statement.
 
-**Tests.** `TestDoubledOffsetsMarkResultsUntilSkip`, which failed on the build before each step, and the scenario `handover-is-abandoned` with the mutation `stream-doubled-while-paused`.
+**Tests.** `TestDoubledOffsetsMarkResultsUntilSkip`, which failed on the build before each step, and the scenario `abandoned-handover-marks-results` with the mutation `stream-doubled-while-paused`.

@@ -10,6 +10,8 @@ A default read is marked stale, and has both copies. Without the move it is corr
 **Fix.** A leader also records its loss once a stream is released from its shard, and the handover waits for that. So the record precedes every batch in the next shard, and fences reads as in a grown table.
 The wait is at the end of the handover, because a fork can follow the release. A table with a record renews it after each later loss, or its adopted history would refuse stale reads for good.
 
+**A regression.** The first version recorded the head of the log, as a grown table does. A tester showed that a replica which had missed only the move then refused stale reads. The record now has the position of the loss itself.
+
 | Rejected | Because |
 | --- | --- |
 | A record after every forced restore of several shards | Tables without streams would pay for it. |
@@ -17,4 +19,4 @@ The wait is at the end of the handover, because a fork can follow the release. A
 
 **Cost.** The first move after a loss takes up to 0.5 s longer. Running queries are planned again once. It needs cluster format version 5, and a stream that moved before finalization has no record.
 
-**Test.** `TestStaleReadOfOldDiskDoesNotCountResentBatchTwice`, whose predecessor required the wrong count.
+**Test.** `TestStaleReadOfOldDiskDoesNotCountResentBatchTwice`, whose predecessor required the wrong count, and `TestReplicaThatMissedOnlyMoveAnswersStaleRead`.

@@ -164,6 +164,7 @@ func runHandoverAfterForksInSequence(s *script, r1, r2, r3 *node) {
 	s.waitForAnyLeader(r1, r2, r3)
 	s.saveBatch(0, 2)
 	s.alterStreams(s.getMoveCommand())
+	s.waitForLossRecord()
 	s.waitForSync(r1, r2, r3)
 	snapshots := s.readAllSnapshots()
 	s.sendBatch(s.group, 2, 9)

@@ -37,6 +37,7 @@ var streamScenarios = []scenario{
 	{name: "handover-after-fork", shardCount: 2, run: runHandoverAfterFork},
 	{name: "handover-during-pause", shardCount: 2, run: runHandoverDuringPause},
 	{name: "handover-is-abandoned", shardCount: 2, run: runHandoverIsAbandoned},
+	{name: "abandoned-handover-marks-results", shardCount: 2, run: runAbandonedHandoverMarksResults},
 }
 
 const (
@@ -57,7 +58,7 @@ var streamMutations = []mutation{
 		"protocol/reservation/commit.go", "len(insert.Parts)+len(insert.Blocks) > 0", "len(insert.Parts) > 0",
 	}}},
 	{"stream-lost-offsets", "voided-batch-returns", wrongAnswer, []edit{{"protocol/reservation/reserve.go", "block.IsFromFile || passed.IsEmpty()", "true"}}},
-	{"stream-doubled-while-paused", "handover-is-abandoned", "shard 2 reports", []edit{{recoveryPath, "s.listForeignOffsets() != nil ||", "s.ListMisplaced() != nil ||"}}},
+	{"stream-doubled-while-paused", "abandoned-handover-marks-results", "shard 2 reports", []edit{{recoveryPath, "s.listForeignOffsets() != nil ||", "s.ListMisplaced() != nil ||"}}},
 	{"stream-proposed", "batch-overlaps-proposal", consumedAgain, []edit{{verdictPath, ".Add(s.Proposed[offsets.Name]...)", ""}}},
 	{"stream-one-entry", "batches-overlap-in-one-entry", consumedAgain, []edit{{verdictPath, "if slices.ContainsFunc(c[offsets.Name], offsets.Overlaps) {", "if false {"}}},
 	{"stream-withdrawn", "overlap-with-withdrawn-entry", "passes offset", []edit{{verdictPath, " && current.Range.Gap.From >= reserved.Gap.From", ""}}},
@@ -456,13 +457,14 @@ func runHandoverDuringPause(s *script, r1, r2, r3 *node) {
 	s.alterStreams(s.getMoveCommand())
 	s.waitForMerges(r1, r2, r3)
 	s.restoreFromParts(r1)
+	s.waitForLossRecord() // Only the pause keeps the handover from ending then.
 	if s.bindWith(s.readAllSnapshots()); !s.getPlacement().IsReleased() {
 		s.fail("the stream has moved while its shard is paused")
 	}
 }
 
-// The catalog is replaced by one that was forced from before the move.
-func runHandoverIsAbandoned(s *script, r1, r2, r3 *node) {
+// abandonHandover replaces the catalog by one that was forced from before a move.
+func abandonHandover(s *script, r1, r2, r3 *node) {
 	s.saveBatch(0, 2)
 	s.waitFor("shard 2 has started", func() bool { return s.catalog.committed.tables[1].IsStarted })
 	earlier := s.catalog.committed
@@ -481,14 +483,31 @@ func runHandoverIsAbandoned(s *script, r1, r2, r3 *node) {
 		n.deliver(n.process, n.applyCatalog)
 	}
 	s.waitForSync(r1, r2, r3)
+}
+
+func runHandoverIsAbandoned(s *script, r1, r2, r3 *node) {
+	abandonHandover(s, r1, r2, r3)
 	s.sendBatch(s.group, 2, 4)
-	s.waitFor("shard 2 reports offsets of another shard", func() bool { return s.mayHaveDoubledRows(s.groups[1]) })
 	s.alterStreams(resumeStreams)
 	s.waitForSync(r1, r2, r3)
-	s.waitFor("shard 2 owns its offsets", func() bool { return !s.mayHaveDoubledRows(s.groups[1]) })
 	s.sendBatch(s.group, 2, 4)
+}
+
+func runAbandonedHandoverMarksResults(s *script, r1, r2, r3 *node) {
+	abandonHandover(s, r1, r2, r3)
+	s.waitFor("shard 2 reports offsets of another shard", func() bool { return s.mayHaveDoubledRows(s.groups[1]) })
+	s.alterStreams(resumeStreams)
+	s.waitFor("shard 2 owns its offsets", func() bool { return !s.mayHaveDoubledRows(s.groups[1]) })
 }
 
 func (s *script) mayHaveDoubledRows(g *group) bool {
 	return g.nodes[g.clients.leader].machine.GetStreamShard().MayHaveDoubledRows()
+}
+
+// waitForLossRecord waits until the leader of the script's shard has logged the record of its last loss.
+func (s *script) waitForLossRecord() {
+	s.waitFor("the loss is recorded", func() bool {
+		shard := s.nodes[s.clients.leader].machine.GetStreamShard()
+		return shard.State.IsAt(shard.Table) && !shard.State.HasUnrecordedLoss(shard.Table)
+	})
 }

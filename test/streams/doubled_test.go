@@ -52,6 +52,27 @@ func TestStaleReadOfOldDiskDoesNotCountResentBatchTwice(t *testing.T) {
 	}
 }
 
+// The replica has rejoined after the forced restore, and misses only a later batch and the move.
+func TestReplicaThatMissedOnlyMoveAnswersStaleRead(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 2)
+	f.query("ALTER TABLE events MOVE STREAM 's' TO SHARD 1")
+	f.save("s", 0, 10)
+	lagging := f.forkWithout(func() { f.save("s", 10, 20) }, "")
+	require.NoError(t, lagging.Erase())
+	f.startNodes(lagging)
+	f.waitUntilHealthy()
+	lagging.MustExecuteWithRetries(t, client.Request{Query: "SYSTEM SYNC REPLICA events"})
+	lagging.Kill()
+	f.save("s", 10, 20)
+	f.query("ALTER TABLE events MOVE STREAM 's' TO SHARD 2")
+	f.save("s", 20, 25)
+	killNodes(f.listReplicas(1)[1:]...)
+	f.wipeRegistry()
+	f.startNodes(lagging)
+	lagging.WaitForResult(t, "SELECT count() FROM events", "15")
+}
+
 // The second forced restore adopts the disk that has the first copy of the batch.
 func TestDoubledOffsetsMarkResultsUntilSkip(t *testing.T) {
 	t.Parallel()

@@ -36,6 +36,15 @@ func (m *Manifest) GetForcedIndex() uint64 {
 // GetLossIndex returns the index of the last forced epoch start or void, or 0.
 func (m *Manifest) GetLossIndex() uint64 { return max(m.GetForcedIndex(), m.VoidedAt) }
 
+// GetLossPosition returns the position of the last void, or of the start of the last forced or rebuilt epoch. The history must have a loss.
+func (m *Manifest) GetLossPosition() Position {
+	index := m.VoidedAt
+	if lossEpoch := max(m.ForcedIn, m.RebuiltIn); lossEpoch != 0 {
+		index = max(index, m.Epochs[len(m.Epochs)-m.CountEpochsAfter(lossEpoch-1)].Index)
+	}
+	return Position{Epoch: m.GetEpoch(index), Index: index}
+}
+
 // IsEpochAfterLoss reports whether the history has a loss, and has begun epoch with or after the last one. It then has every saved insert of epoch.
 func (m *Manifest) IsEpochAfterLoss(epoch Epoch) bool {
 	index, isFound := slices.BinarySearchFunc(m.Epochs, epoch, func(start Position, epoch Epoch) int { return cmp.Compare(start.Epoch, epoch) })

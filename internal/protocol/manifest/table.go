@@ -47,7 +47,7 @@ type Table struct {
 	// HasGrown says that the table has got more shards. StartVersion is the version that has added this one, or 0.
 	HasGrown     bool
 	StartVersion uint64
-	// LossPosition, if not zero, is of this shard's history, after its last forced restore or void. See Manifest.HasUnrecordedLoss.
+	// LossPosition, if not zero, is of this shard's history, at or after its last forced restore or void. See Manifest.HasUnrecordedLoss.
 	LossPosition Position
 	// Discards holds each `lodestone salvage discard` in this shard, by ascending version.
 	Discards []Discard

@@ -46,7 +46,10 @@ func (g *Group) FindUnrecordedLoss() (_ manifest.Position, isNeeded bool) {
 	if g.leadership == nil || !g.leadership.isServing() || !g.manifest.IsAt(g.table) || g.manifest.IsUncertain {
 		return manifest.Position{}, false
 	}
-	return g.manifest.Head.Position, g.table.HasGrown && g.manifest.HasUnrecordedLoss(g.table) || g.doStreamsNeedLossRecord()
+	if !g.table.HasGrown && g.doStreamsNeedLossRecord() { // A move can follow the loss by months, and a replica that is only behind must still answer.
+		return g.manifest.GetLossPosition(), true
+	}
+	return g.manifest.Head.Position, g.table.HasGrown && g.manifest.HasUnrecordedLoss(g.table)
 }
 
 func (g *Group) getChoice() inventory.Choice {
