@@ -63,7 +63,7 @@ One record for each token could not tell an attempt from its own earlier blocks,
 **Left.** A remainder that is not smaller, and equals the flushed rows in the sample. If it equals all of them, it is the request of a whole batch: `TestExpectedFailureRemainderWithEqualRowsIsSaved`. Before finalization, a node still keeps its own entry.
 
 An independent test then lost 900 of 1,000 rows without a fault: an `EXCHANGE` failed the first `Send`, and the key had the UUID of the earlier table. It now has the name (`TestRepeatedSendIsRefusedAfterExchange`).
-So a record also outlasts the drop of its table. If the two tables have different shard counts, other replicas can hold the key, and only the first node refuses.
+A record thus outlasts the drop of its table, and refused the reordered rerun of an aborted job in a new one. It now counts for another table for ten minutes (`TestAttemptIntoOtherTableExpires`); a later second `Send` is saved. If the two tables have different shard counts, other replicas can hold the key, and only the first node refuses.
 The same test found 4 of 2,150 saved batches recorded as interrupted, because the record of a `Flush` had arrived after the removal. A saved attempt now stays, settled (`TestRecordThatFollowsSaveRefusesNothing`).
 
 `TestRemainderOfInterruptedRetryIsRefused`, `TestRemainderWithEqualFirstRowIsRefused` and `TestAbortedBatchRefusesNoReloadAfterItsRetry` fail without it. `TestAttemptsRefuseEachRemainderAndNoWholeBatch` checks 3,000 random histories.

@@ -21,7 +21,7 @@ Each keeps an ordinary use working. The first three are cases of the test.
 | In a shard that the insert queue bypasses | Such a table asks for availability. A token that waits in the queue of a predecessor is not found either. |
 
 **The first version stopped ordinary use,** as an independent test showed. It also checked a table from `CREATE TABLE ... AS SELECT`, which refused the second run of a job that builds its staging table so. And it refused the files that
-`lodestone sql` loads into two tables in turn, whose tokens derive from their content. That command now marks the first attempt of each file. A program that loads two such tables under its own tokens needs the setting: its requests equal the retry.
+`lodestone sql` loads into two tables in turn, whose tokens derive from their content. That command now marks the first attempt of each file, so a manual second run after a rebuild doubles the file, as in v0.4. A program that loads two such tables under its own tokens needs the setting: its requests equal the retry.
 The drop of any one partition had ended the check, which doubled the rows of the insert in the others.
 
 **Rejected**, on paper. A duplicate in place of the refusal loses the rows of a replay. A copy of the block IDs by `INSERT ... SELECT` is wrong for any query with a filter.

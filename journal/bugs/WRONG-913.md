@@ -15,7 +15,7 @@ So is `CREATE OR REPLACE TABLE t AS copy` with `INSERT INTO t SELECT * FROM copy
 
 **A wrong first version** took the temporary name of a restore for the first name of the copy, and refused an exchange in the harmless direction.
 
-**An independent test** found that a truncated and reloaded original could never return, which broke a job that exchanges two tables in turn. A `TRUNCATE` since the backup now ends that check.
+**An independent test** found that a truncated and reloaded original could never return, which broke a job that exchanges two tables in turn. A `TRUNCATE` after it has lost the name now ends that check. Any since the backup did at first, which exempted a table with a nightly reload.
 It also returned deleted rows by copying the original into its replacement, which now has the check of an exchange. A table that is emptied by `DROP PARTITION` keeps its records, and needs the setting.
 
 **Cost.** The first such copy from each source commits one more entry of the catalog, and each confirms the catalog. It was not measured. A query that only joins or filters by the copy counts as a copy, as it did before.

@@ -272,7 +272,8 @@ func testOriginalDoesNotReturnDeletedRows(f *fixture) {
 	}
 	// The original has had the DELETE that its replacement repeats.
 	f.createPeople("original.t")
-	f.runStatements("BACKUP TABLE original.t TO File('original')", "DELETE FROM original.t WHERE id = 4", "RESTORE TABLE original.t AS original.copy FROM File('original')",
+	f.runStatements("BACKUP TABLE original.t TO File('original')", "TRUNCATE TABLE original.t", "INSERT INTO original.t VALUES (1), (2), (3), (4)",
+		"DELETE FROM original.t WHERE id = 4", "RESTORE TABLE original.t AS original.copy FROM File('original')",
 		exchange, "ALTER TABLE original.t REPEAT RESTORED DELETES", exchange, exchange, "DELETE FROM original.t WHERE id = 1")
 	requireRefusals(exchange, "RENAME TABLE original.t TO original.old, original.copy TO original.t", "INSERT INTO original.t SELECT * FROM original.copy",
 		"ALTER TABLE original.t REPLACE PARTITION tuple() FROM original.copy", "CREATE OR REPLACE TABLE original.t ORDER BY id AS SELECT * FROM original.copy")

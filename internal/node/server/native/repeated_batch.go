@@ -20,6 +20,8 @@ const (
 	// maxUnconfirmedBatchCount bounds batchList, and maxAttemptCount each of its attemptLists.
 	maxUnconfirmedBatchCount = 1024
 	maxAttemptCount          = 8
+	// otherTableSeconds is how long an attempt can refuse one into another table with the same name.
+	otherTableSeconds = 600
 )
 
 type batchKey [sha256.Size]byte
@@ -32,6 +34,8 @@ func makeBatchKey(userName, tableName, token string) batchKey {
 // batchCounts describes the blocks with rows that a node has received in one attempt.
 type batchCounts struct {
 	AttemptID                               uint64 // Random.
+	TableUUID                               string
+	UnixTime                                int64 // Of the last record.
 	BlockCount, RowCount, LastBlockRowCount int
 	IsComplete                              bool // The block that ends the data has arrived.
 	// IsSettled says that the attempt was refused as a remainder, or that a whole one has followed it. It then refuses no other.
@@ -92,11 +96,11 @@ func (l attemptList) merge(attempts ...batchCounts) attemptList {
 			l = append(l, attempt)
 			continue
 		}
-		isSettled := l[index].IsSettled || attempt.IsSettled
+		isSettled, unixTime := l[index].IsSettled || attempt.IsSettled, max(l[index].UnixTime, attempt.UnixTime)
 		if attempt.IsComplete || attempt.RowCount > l[index].RowCount {
 			l[index] = attempt
 		}
-		l[index].IsSettled = isSettled
+		l[index].IsSettled, l[index].UnixTime = isSettled, unixTime
 	}
 	for len(l) > maxAttemptCount {
 		index := slices.IndexFunc(l, func(attempt batchCounts) bool { return attempt.IsSettled })
@@ -120,7 +124,9 @@ func (l attemptList) settle(isSettled func(batchCounts) bool) attemptList {
 
 // listOpen returns the attempts that can refuse c.
 func (l attemptList) listOpen(c batchCounts) attemptList {
-	return slices.DeleteFunc(slices.Clone(l), func(attempt batchCounts) bool { return attempt.IsSettled || attempt.AttemptID == c.AttemptID })
+	return slices.DeleteFunc(slices.Clone(l), func(attempt batchCounts) bool {
+		return attempt.IsSettled || attempt.AttemptID == c.AttemptID || attempt.TableUUID != c.TableUUID && c.UnixTime-attempt.UnixTime > otherTableSeconds
+	})
 }
 
 // isRemainder reports whether c lacks the first rows of an interrupted attempt in l. That attempt can itself be the remainder of a

@@ -127,6 +127,22 @@ func TestRecordThatFollowsSaveRefusesNothing(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestAttemptIntoOtherTableExpires(t *testing.T) {
+	interrupted := makeBatchCounts(false, 3)
+	interrupted.TableUUID = "earlier"
+	for _, c := range []struct {
+		tableUUID    string
+		unixTime     int64
+		expectsError bool
+	}{{"later", otherTableSeconds, true}, {"later", otherTableSeconds + 1, false}, {"earlier", otherTableSeconds + 1, true}} {
+		smaller := makeBatchCounts(true, 1)
+		smaller.TableUUID, smaller.UnixTime = c.tableUUID, c.unixTime
+		if _, err := (attemptList{interrupted}).addAttempt(smaller); (err != nil) != c.expectsError {
+			t.Errorf("%+v: error %v", c, err)
+		}
+	}
+}
+
 func TestBatchListEvictsOldestBatch(t *testing.T) {
 	var list batchList
 	for index := range maxUnconfirmedBatchCount + 1 {

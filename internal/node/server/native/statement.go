@@ -250,7 +250,7 @@ func (s *statement) runInsert(session *engine.Session, parsed *sql.Insert) (err 
 		}
 		if s.isClickHouseGo && token != "" {
 			s.batchKey = new(makeBatchKey(session.User.Name, insert.Table().GetQualifiedName(), token))
-			s.batchCounts.AttemptID = max(rand.Uint64(), 1)
+			s.batchCounts.AttemptID, s.batchCounts.TableUUID = rand.Uint64(), insert.Table().UUID
 			s.sharedBatch = s.server.startSharedBatch(*s.batchKey, insert.Table().ShardCount)
 		}
 		err = s.receiveBlocks(session, insert, acknowledger)
@@ -384,6 +384,7 @@ func (s *statement) recordBatchCounts() error {
 	if s.batchKey == nil {
 		return nil
 	}
+	s.batchCounts.UnixTime = time.Now().Unix()
 	attempts, err := s.server.unconfirmedBatches.addAttempt(*s.batchKey, s.batchCounts, s.sharedBatch.waitForEarlierAttempts()...)
 	s.batchAttempts = attempts
 	s.sharedBatch.scheduleRecord(attempts, s.batchCounts.IsComplete)

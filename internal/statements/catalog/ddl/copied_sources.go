@@ -132,11 +132,7 @@ func (s *State) checkReturningOriginal(original *Table, name sql.TableName) erro
 	if !restored.HasSourceName(name.String()) && (s.listNames(replaced)[0] == name || !slices.Contains(s.listNames(original), name)) {
 		return nil
 	}
-	backupVersion := restored.GetSourceVersion()
-	if sources := restored.ListSources(); sources != nil && sources[0].UUID == originalUUID {
-		backupVersion = sources[0].Version
-	}
-	if original.hasDroppedPartitions(nil, backupVersion) { // After a TRUNCATE it has no row of that backup.
+	if s.isTruncatedSinceName(original, name) {
 		return nil
 	}
 	applied := restored.AppliedDeletes.Add(replaced.Definition.UUID, schema.DeleteRange{Last: math.MaxUint64})
@@ -152,6 +148,16 @@ func (s *State) checkReturningOriginal(original *Table, name sql.TableName) erro
 		}
 	}
 	return nil
+}
+
+// isTruncatedSinceName reports whether a table with backups has lost name, and then all rows that it had under it.
+func (s *State) isTruncatedSinceName(table *Table, name sql.TableName) bool {
+	for element := s.lastFormerName; element != nil; element = element.previous {
+		if element.tableUUID == table.Definition.UUID && element.name == name {
+			return table.hasDroppedPartitions(nil, element.tableVersion)
+		}
+	}
+	return false
 }
 
 // listNames returns the names of a table with backups, the oldest first. It omits the one under which RESTORE has filled it.

@@ -87,12 +87,13 @@ func (s *State) findLineageMember(lineageUUID, tableUUID string) *Table {
 type formerName struct {
 	name                   sql.TableName
 	lineageUUID, tableUUID string
+	tableVersion           uint64 // The last one with name.
 	previous               *formerName
 }
 
 func (s *State) rememberFormerName(table *Table) {
 	if d := table.Definition; d.Restored != nil || len(table.Deletes)+len(table.BackupDestinations) > 0 {
-		s.lastFormerName = &formerName{GetName(d), d.GetLineageUUID(), d.UUID, s.lastFormerName}
+		s.lastFormerName = &formerName{GetName(d), d.GetLineageUUID(), d.UUID, d.Version, s.lastFormerName}
 	}
 }
 
