@@ -10,4 +10,8 @@
 **Fix.** `describeMergedState` gives both the function and the parameters. The bytes of the states are the same, so no stored value changes.
 A column that was created from such a query keeps its level, which `SHOW CREATE TABLE` shows. `-Merge` with a level reads it correctly.
 
-**Test.** The section `merged_states` of `TestRollupStatements`, against ClickHouse. It fails without the fix.
+**The fix broke unions,** as a second tester found. `quantileExactMergeState(s)` and a branch with the column's level now had different types, whose common type was `String`, so `-Merge` got code 43.
+States of one encoding now have a state as their common type. The type of the first branch was tried, but ClickHouse finalizes each row with the level of its own branch. So different levels give a `quantiles` function without any, which `finalizeAggregation` refuses.
+Other functions than quantiles keep the type of their argument again, as in v0.4.
+
+**Test.** The section `merged_states` of `TestRollupStatements`, against ClickHouse. It fails without either fix. `TestUnionOfDifferentLevelsIsMergedButNotFinalized` has the refusal.

@@ -63,10 +63,16 @@ func resolveState(c call) (*Function, error) {
 	}
 	state := column.StateType{Function: c.name, Parameters: c.parameters, Arguments: column.MapSlice(c.types, RemoveLowCardinality)}
 	if name, suffix := splitName(strings.TrimSuffix(c.name, "If")); suffix == "Merge" {
-		state = describeMergedState(name, c.parameters, c.types[0].State)
+		if state = *c.types[0].State; isQuantile(name) { // Any other function has one result for all states of its encoding.
+			state = describeMergedState(name, c.parameters, c.types[0].State)
+		}
 	}
 	state.Function = getCanonicalName(state.Function)
 	return encodeResults(inner, column.StateOf(state)), nil
+}
+
+func isQuantile(name string) bool {
+	return strings.HasPrefix(name, "quantile") || strings.HasPrefix(name, "median")
 }
 
 // encodeResults returns inner with its encoded states, of type resultType, as results.

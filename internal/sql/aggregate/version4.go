@@ -11,8 +11,7 @@ import (
 // There -Merge of a quantile without a level has that of the state, and -MergeState always has the type of its argument.
 func RewriteVersion4Call(name string, parameters []float64, types []*column.Type) (_ string, _ []float64, isChanged bool) {
 	inner, combinators, isMerge := strings.Cut(name, "Merge")
-	isQuantile := strings.HasPrefix(inner, "quantile") || strings.HasPrefix(inner, "median")
-	if !isMerge || !isQuantile || strings.Contains(combinators, "#") || len(types) == 0 || types[0].State == nil {
+	if !isMerge || !isQuantile(inner) || strings.Contains(combinators, "#") || len(types) == 0 || types[0].State == nil {
 		return name, parameters, false
 	}
 	switch stored := types[0].State; {

@@ -47,6 +47,8 @@ func findBaseSupertype(types []*column.Type) *column.Type {
 	switch first := types[0]; {
 	case !slices.ContainsFunc(types, func(t *column.Type) bool { return !t.Equal(first) }):
 		return first
+	case first.State != nil && !slices.ContainsFunc(types, func(t *column.Type) bool { return t.State == nil || !t.State.HasEncodingOf(first.State) }):
+		return findStateSupertype(types)
 	case first.Kind >= column.KindArray:
 		return findNestedSupertype(types)
 	case all(func(k column.Kind) bool { return k.IsString() || k.IsEnum() }) && !all(column.Kind.IsEnum):
@@ -61,6 +63,22 @@ func findBaseSupertype(types []*column.Type) *column.Type {
 		return findDecimalSupertype(types)
 	}
 	return nil
+}
+
+// findStateSupertype is for states of one encoding. If those are quantiles with different levels, the result is a quantiles function
+// without any: -Merge accepts it, and finalizeAggregation refuses it, because ClickHouse would use the level of each row's own type.
+func findStateSupertype(types []*column.Type) *column.Type {
+	state := *types[0].State
+	hasOtherLevels := slices.ContainsFunc(types, func(t *column.Type) bool {
+		return !slices.Equal(t.State.Parameters, state.Parameters) || strings.HasPrefix(t.State.Function, "quantiles") != strings.HasPrefix(state.Function, "quantiles")
+	})
+	for _, prefix := range []string{"quantiles", "quantile", "median"} {
+		if method, isQuantile := strings.CutPrefix(state.Function, prefix); isQuantile && hasOtherLevels {
+			state.Function, state.Parameters = "quantiles"+method, nil
+			return column.StateOf(state)
+		}
+	}
+	return types[0]
 }
 
 func findNestedSupertype(types []*column.Type) *column.Type {

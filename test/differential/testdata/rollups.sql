@@ -157,6 +157,14 @@ CREATE TABLE merged_states.report ENGINE = MergeTree ORDER BY tuple() AS SELECT 
 SELECT toTypeName(state), finalizeAggregation(state) FROM merged_states.report;
 INSERT INTO merged_states.report SELECT quantileExactMergeState(level) FROM merged_states.latencies;
 SELECT finalizeAggregation(state) FROM merged_states.report;
+-- States of one encoding have a common type.
+SELECT quantileExactMerge(0.9)(s) FROM (SELECT quantileExactMergeState(level) AS s FROM merged_states.latencies UNION ALL SELECT quantileExactState(0.9)(number) FROM numbers(100));
+SELECT quantileExactMerge(0.9)(s) FROM (SELECT level AS s FROM merged_states.latencies UNION ALL SELECT quantileExactMergeState(level) FROM merged_states.latencies);
+SELECT quantilesExactMerge(0.1, 0.9)(s), quantileExactMerge(s) FROM (SELECT level AS s FROM merged_states.latencies UNION ALL SELECT levels FROM merged_states.latencies);
+SELECT quantileExactMerge(0.9)(if(campaign = 0, level, levels)) FROM merged_states.latencies;
+INSERT INTO merged_states.report SELECT quantileExactMergeState(level) FROM merged_states.latencies UNION ALL SELECT quantileExactState(0.9)(number) FROM numbers(100);
+SELECT finalizeAggregation(state) FROM merged_states.report;
+SELECT sumMerge(s) FROM (SELECT sumState(number) AS s FROM numbers(10) UNION ALL SELECT sumIfMergeState(total) FROM merged_states.latencies);
 -- A view converts the state to the level of its target.
 CREATE TABLE merged_states.source (campaign UInt8, level AggregateFunction(quantileExact(0.25), UInt64)) ENGINE = MergeTree ORDER BY campaign;
 CREATE TABLE merged_states.target (campaign UInt8, level AggregateFunction(quantileExact(0.25), UInt64)) ENGINE = AggregatingMergeTree ORDER BY campaign;
