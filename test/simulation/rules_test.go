@@ -455,7 +455,7 @@ var mutations = []mutation{
 	{"window-ignores-wall-clock", "retry-after-a-clock-step", retryDoubled, []edit{{
 		"protocol/replication/window.go", "uint64(c.value / time.Second)", "max(uint64(g.clock.Wall.Unix()), g.manifest.InsertClock.Seconds)",
 	}}},
-	{"window-excludes-freezes", "retry-after-a-freeze", retryDoubled, []edit{{
+	{"window-excludes-freezes", "retry-after-short-freezes", retryDoubled, []edit{{
 		"protocol/replication/window.go", " && step <= maxClockStep", "",
 	}}},
 	{"generation-is-logged", "equal-inserts-in-a-count-window", "is in the log twice|got generation", []edit{{

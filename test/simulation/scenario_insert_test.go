@@ -23,6 +23,7 @@ var insertScenarios = []scenario{
 	{name: "retry-after-a-catalog-outage", run: runRetryAfterCatalogOutage},
 	{name: "retry-after-full-disks", run: runRetryAfterFullDisks},
 	{name: "retry-after-a-freeze", run: runRetryAfterFreeze},
+	{name: "retry-after-short-freezes", run: runRetryAfterShortFreezes},
 	{name: "retry-after-a-clock-step", run: runRetryAfterClockStep},
 	{name: "equal-insert-after-idle-time", run: runEqualInsertAfterIdleTime},
 	{name: "equal-insert-after-a-leader-crash", run: runEqualInsertAfterLeaderCrash},
@@ -223,7 +224,7 @@ func runRetryAfterFullDisks(s *script, _, _, _ *node) {
 	s.checkRepeat(repeated, 1)
 }
 
-// All processes are frozen for longer than the window. The leader keeps its epoch.
+// All processes are frozen for longer than the window, which ends the epoch.
 func runRetryAfterFreeze(s *script, _, _, _ *node) {
 	repeated := s.saveWithWindow(30)
 	ticks := s.holdMatching(func(next step) bool { return next.kind == tickStep })
@@ -231,6 +232,25 @@ func runRetryAfterFreeze(s *script, _, _, _ *node) {
 	s.call(&replication.Request{Read: &replication.Read{}}) // Its acknowledgements renew the quorum.
 	ticks.release()
 	s.saveNew("2")
+	s.checkRepeat(repeated, 1)
+}
+
+// All processes are frozen repeatedly, for longer than the window in total. No freeze is an isolation, so the leader keeps its epoch.
+func runRetryAfterShortFreezes(s *script, r1, _, _ *node) {
+	const freezeDuration = replication.IsolationTimeout - time.Second
+	repeated := s.saveWithWindow(30)
+	epoch := r1.machine.Manifest().Head.Position.Epoch
+	for range time.Minute / freezeDuration {
+		ticks := s.holdMatching(func(next step) bool { return next.kind == tickStep })
+		s.runFor(freezeDuration)
+		s.call(&replication.Request{Read: &replication.Read{}}) // Its acknowledgements renew the quorum.
+		ticks.release()
+		s.runFor(deliveryTime)
+	}
+	s.saveNew("2")
+	if actual := r1.machine.Manifest().Head.Position.Epoch; actual != epoch {
+		s.fail("the epoch is %s, expected %s", actual, epoch)
+	}
 	s.checkRepeat(repeated, 1)
 }
 
