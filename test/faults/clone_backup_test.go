@@ -22,7 +22,8 @@ func TestCloneKeepsItsDeletesApart(t *testing.T) {
 		}
 	}
 	runStatements(f.Nodes[0], "CREATE TABLE people (id UInt8) ORDER BY id", "INSERT INTO people VALUES (1), (2), (3), (4)", "BACKUP TABLE people TO File('b')")
-	runStatements(f.Nodes[0], "CREATE TABLE equal (id UInt8) ORDER BY id", "INSERT INTO equal VALUES (1), (2), (3)")
+	runStatements(f.Nodes[0], "CREATE TABLE equal (id UInt8) ORDER BY id", "INSERT INTO equal VALUES (1), (2), (3)",
+		"CREATE TABLE merged (id UInt8) ORDER BY id", "INSERT INTO merged VALUES (1)", "INSERT INTO merged VALUES (2)")
 	directories, changePorts := f.copyNodes(), f.reserveNodePorts()
 	f.startNodes(f.Nodes...)
 	clone, stopClone := f.startCopies(f.writeConfig(func(changed *config.Config) { changePorts(changed); changed.CloneID = "staging" }), directories, "--clone")
@@ -44,5 +45,15 @@ func TestCloneKeepsItsDeletesApart(t *testing.T) {
 	runStatements(clone, "BACKUP TABLE equal TO File('increment') SETTINGS base_backup = File('base')", "RESTORE TABLE equal AS copy FROM File('increment')")
 	if actual := clone.MustExecuteWithRetries(t, client.Request{Query: "SELECT arraySort(groupArray(id)) FROM copy"}).Text(); actual != "[1,3]" {
 		t.Errorf("the incremental backup of the clone has %s, expected [1,3]", actual)
+	}
+
+	// Each cluster adds another column with one ID, and merges the same parts.
+	for node, value := range map[*clustertest.Node]string{f.Nodes[0]: "1", clone: "2"} {
+		runStatements(node, "ALTER TABLE merged ADD COLUMN added UInt8 DEFAULT "+value, "OPTIMIZE TABLE merged FINAL")
+	}
+	runStatements(f.Nodes[0], "BACKUP TABLE merged TO File('merged-base')")
+	runStatements(clone, "BACKUP TABLE merged TO File('merged') SETTINGS base_backup = File('merged-base')", "RESTORE TABLE merged AS merged_copy FROM File('merged')")
+	if actual := clone.MustExecuteWithRetries(t, client.Request{Query: "SELECT groupArray(added) FROM merged_copy"}).Text(); actual != "[2,2]" {
+		t.Errorf("the added column of the clone is restored as %s, expected [2,2]", actual)
 	}
 }

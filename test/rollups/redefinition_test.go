@@ -2,6 +2,7 @@ package rollups
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,7 +10,9 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
 
 // LOSS-946: the rows of the inserts that ran during the archive of such a statement were derived again, or not at all.
@@ -67,4 +70,22 @@ func TestChangeOfSourceKeepsEarlierRowsOfView(t *testing.T) {
 	runAll(t, node, "CREATE TABLE prices (items Nested(price Float32)) ENGINE = MergeTree ORDER BY tuple()",
 		"CREATE MATERIALIZED VIEW texts ENGINE = MergeTree ORDER BY tuple() AS SELECT toString(items) AS value FROM prices")
 	expectErrors(t, node, map[string]string{"ALTER TABLE prices MODIFY COLUMN items.price Array(Float64)": "would break the materialized view"})
+}
+
+// LOSS-946: each statement takes the seal that the others wait for.
+func TestConcurrentDropsOfViewsSucceed(t *testing.T) {
+	const viewCount = 12
+	nodes := clustertest.Start(t, localcluster.Options{}).Nodes
+	runAll(t, nodes[0], "CREATE TABLE source (id UInt8) ENGINE = MergeTree ORDER BY id", "CREATE TABLE target AS source")
+	for index := range viewCount {
+		runAll(t, nodes[0], fmt.Sprintf("CREATE MATERIALIZED VIEW v%d TO target AS SELECT id FROM source", index))
+	}
+	require.NoError(t, errors.Join(wait.RunAll(viewCount, viewCount, func(index int) error {
+		for attempt := 1; ; attempt++ { // A loaded machine can cause other retryable errors.
+			_, err := nodes[index%len(nodes)].Execute(t, client.Request{Query: fmt.Sprint("DROP VIEW IF EXISTS v", index)})
+			if !errcode.IsRetryable(err) || strings.Contains(err.Error(), "other statements keep changing") || attempt == 10 {
+				return err
+			}
+		}
+	})...))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 
@@ -19,14 +20,25 @@ import (
 
 // This file drives the archives that schema.Rollup describes. Any node can run or repeat any step.
 
-// maximumArchiveAttempts bounds the archives of one statement and one source. Another statement can void one.
+// maximumArchiveAttempts bounds the calls of one replica, and the deliveries of one queue for one statement.
 const maximumArchiveAttempts = 5
+
+// maximumPlanAttempts bounds the archives and seals of one statement and one source. Each concurrent statement can void one.
+const maximumPlanAttempts = 100
 
 // maximumConcurrentViews bounds the views that one archive writes or syncs at once on a node. Each mostly waits for disk syncs.
 const maximumConcurrentViews = 32
 
 // executeWithArchives runs a statement of the catalog, after the archives and the deliveries of queued inserts that it needs.
 func (e *Engine) executeWithArchives(ctx context.Context, statement sql.Statement, database string) error {
+	sealedSources := map[string][]string{} // The partition IDs by source UUID.
+	defer func() {                         // Only a statement that takes effect removes its seals.
+		uuids := slices.Collect(maps.Keys(sealedSources))
+		wait.RunAll(maximumConcurrentViews, len(uuids), func(index int) error {
+			e.releaseSeal(uuids[index], sealedSources[uuids[index]])
+			return nil
+		})
+	}()
 	wrapped := &ddl.AfterArchives{Statement: statement, Versions: map[string]uint64{}, CheckedSeals: map[string]uint64{}, DrainedVersions: map[string]uint64{}}
 	for attemptCounts := map[string]int{}; ; {
 		err := e.executeAfterDeliveries(ctx, wrapped, database)
@@ -35,14 +47,17 @@ func (e *Engine) executeWithArchives(ctx context.Context, statement sql.Statemen
 			return err
 		}
 		source := needed.Source
-		if attemptCounts[source.UUID]++; attemptCounts[source.UUID] > maximumArchiveAttempts {
+		if needed.SealedPartitionIDs != nil {
+			sealedSources[source.UUID] = needed.SealedPartitionIDs
+		}
+		if attemptCounts[source.UUID]++; attemptCounts[source.UUID] > maximumPlanAttempts {
 			return errcode.New(errcode.TableIsReadOnly, "the statement was not executed: %w, and other statements keep changing that table", err)
 		}
 		if _, hasRun := wrapped.Versions[source.UUID]; !hasRun {
 			wrapped.Versions[source.UUID] = source.Version
 		}
 		var archiveError error
-		if wrapped.CheckedSeals[source.UUID], archiveError = e.sealArchivedPartitions(ctx, needed); archiveError == nil && wrapped.CheckedSeals[source.UUID] == 0 {
+		if wrapped.CheckedSeals[source.UUID], archiveError = e.sealArchivedPartitions(ctx, needed, wrapped.Versions[source.UUID]); archiveError == nil && wrapped.CheckedSeals[source.UUID] == 0 {
 			sealedIDs := needed.SealedPartitionIDs
 			if attemptCounts[source.UUID] == 1 { // The first archive can be large, so inserts continue during it.
 				sealedIDs = nil
@@ -52,8 +67,7 @@ func (e *Engine) executeWithArchives(ctx context.Context, statement sql.Statemen
 				wrapped.CheckedSeals[source.UUID], archiveError = e.checkSeal(ctx, source.UUID)
 			}
 		}
-		if archiveError != nil {
-			e.releaseSeal(ctx, source.UUID, needed.SealedPartitionIDs)
+		if archiveError != nil && !errcode.Is(archiveError, errcode.MetadataMismatch) { // That comes from a concurrent change of a view.
 			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 				return errcode.New(errcode.TableIsReadOnly, "the statement was not executed: %v, which needs every replica, and has not finished in time; "+
 					"an archive that has begun continues, so repeat the statement later: %v", err, archiveError)
@@ -66,9 +80,9 @@ func (e *Engine) executeWithArchives(ctx context.Context, statement sql.Statemen
 	}
 }
 
-// sealArchivedPartitions returns the version of a new seal if its partitions have only archived inserts, and otherwise 0. Unlike
+// sealArchivedPartitions returns the version of a seal that is later than startVersion if its partitions have only archived inserts, and otherwise 0. Unlike
 // an archive, that needs only a quorum of each shard.
-func (e *Engine) sealArchivedPartitions(ctx context.Context, needed *ddl.ArchiveNeededError) (uint64, error) {
+func (e *Engine) sealArchivedPartitions(ctx context.Context, needed *ddl.ArchiveNeededError, startVersion uint64) (uint64, error) {
 	source, partitionIDs := needed.Source, needed.SealedPartitionIDs
 	if partitionIDs == nil {
 		return 0, nil
@@ -77,13 +91,15 @@ func (e *Engine) sealArchivedPartitions(ctx context.Context, needed *ddl.Archive
 	if hasInserts, err := e.hasUnarchivedInserts(ctx, source, partitionIDs); err != nil || hasInserts {
 		return 0, err
 	}
-	err := e.executeArchiveStep(ctx, ddl.ArchiveStep{SourceUUID: source.UUID, Action: ddl.AddSeal, SealedPartitionIDs: partitionIDs})
-	if err != nil {
-		return 0, err
+	// Concurrent statements share an equal seal. If each replaced it, none would find the one that it has checked.
+	if current, err := e.findDefinition(source.UUID); err != nil || current.Seal == nil || current.Seal.Version <= startVersion || !slices.Equal(current.Seal.PartitionIDs, partitionIDs) {
+		if err := e.executeArchiveStep(ctx, ddl.ArchiveStep{SourceUUID: source.UUID, Action: ddl.AddSeal, SealedPartitionIDs: partitionIDs}); err != nil {
+			return 0, err
+		}
 	}
 	version, err := e.checkSeal(ctx, source.UUID)
 	if version == 0 {
-		e.releaseSeal(ctx, source.UUID, needed.SealedPartitionIDs)
+		e.releaseSeal(source.UUID, needed.SealedPartitionIDs)
 	}
 	return version, err
 }
@@ -108,8 +124,9 @@ func (e *Engine) checkSeal(ctx context.Context, sourceUUID string) (uint64, erro
 }
 
 // releaseSeal admits inserts again after a statement has failed. If that fails too, RunCleanups does it later.
-func (e *Engine) releaseSeal(ctx context.Context, tableUUID string, partitionIDs []string) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), archiveCheckInterval)
+// It takes no context of the statement, because the catalog runs nothing for a client that has disconnected.
+func (e *Engine) releaseSeal(tableUUID string, partitionIDs []string) {
+	ctx, cancel := context.WithTimeout(context.Background(), archiveCheckInterval)
 	defer cancel()
 	if source, err := e.findDefinition(tableUUID); err == nil && source.Seal != nil && slices.Equal(source.Seal.PartitionIDs, partitionIDs) {
 		_ = e.removeSeal(ctx, source)

@@ -56,7 +56,7 @@ func (e *Engine) executeAfterDeliveries(ctx context.Context, statement *ddl.Afte
 			return errcode.New(errcode.TableIsReadOnly, "the statement was not executed: %v, and other statements keep changing that table", err)
 		}
 		if statement.DrainedVersions[needed.Table.UUID], err = e.drainQueues(ctx, needed); err != nil {
-			e.releaseSeal(ctx, needed.Table.UUID, needed.SealedPartitionIDs)
+			e.releaseSeal(needed.Table.UUID, needed.SealedPartitionIDs)
 			return errcode.New(errcode.TableIsReadOnly, "the statement was not executed: %v, which needs every shard: %v", needed, err)
 		}
 	}

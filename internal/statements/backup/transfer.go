@@ -57,6 +57,9 @@ type transferRequest struct {
 	IsVerification bool
 }
 
+// fullDiskTimeout is how long a load waits for space. The sources of a finished merge use theirs until they are removed.
+const fullDiskTimeout = 20 * time.Second
+
 // transferReport has the totals so far.
 type transferReport struct {
 	StepCount                                                    uint64 // Rises with any progress.
@@ -169,7 +172,7 @@ func (r *statementRun) runOnShards(ctx context.Context, table *schema.Table, met
 				furthestFileCount, progressTime = reports[index].FileCount, time.Now()
 			}
 			isFinal := !errcode.IsRetryable(err) || errcode.Is(err, errcode.MetadataMismatch) || attempt+1 >= topology.ReplicaCount && time.Since(progressTime) > r.IdleTimeout
-			if errcode.Is(err, errcode.NotEnoughSpace) && cmp.Or(fullNodeName, node.Name) == node.Name {
+			if errcode.Is(err, errcode.NotEnoughSpace) && (cmp.Or(fullNodeName, node.Name) == node.Name || time.Since(progressTime) < min(fullDiskTimeout, r.IdleTimeout)) {
 				fullNodeName, isFinal = node.Name, false
 			}
 			if isFinal || !wait.Sleep(ctx, retryDelay) {

@@ -112,9 +112,6 @@ func (t *transfer) readBaseParts(ctx context.Context) (map[partIdentity]storedPa
 	}
 	parts := make(map[partIdentity]storedPart, len(list.Parts))
 	for _, stored := range list.Parts {
-		if t.HasForeignBase && stored.DeletedRowCount > 0 { // The version and the count of deleted rows identify them only within one cluster.
-			continue
-		}
 		stored.BackupPath, stored.IsArchived = cmp.Or(stored.BackupPath, t.BasePath), false
 		parts[stored.partIdentity] = stored
 	}
@@ -134,7 +131,9 @@ func (t *transfer) storePart(ctx context.Context, export *replica.Export, file *
 		}}
 	}
 	summary, summaryError := file.Summary() // WriteFile reports a damaged file.
-	if earlier, isInBase := baseParts[describe(summary).partIdentity]; isInBase && summaryError == nil {
+	earlier, isInBase := baseParts[describe(summary).partIdentity]
+	// An identity determines the columns and the deleted rows of a part only within one cluster.
+	if isInBase && summaryError == nil && (!t.HasForeignBase || earlier.Checksum == summary.Checksum) {
 		hasDeletedRows, err := export.HasDeletedRows(ctx, file)
 		sizeBytes, sizeError := t.backup.store.GetSize(ctx, earlier.getKey(t.backup))
 		if sizeError != nil && !errors.Is(sizeError, objectstore.ErrNotFound) {
