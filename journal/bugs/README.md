@@ -298,9 +298,12 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-926](WRONG-926.md): A node that had missed ADD SHARDS read no rows of its own replica
 - [WRONG-943](WRONG-943.md): A stale read of an old disk counted a resent batch twice
 - [WRONG-948](WRONG-948.md): An ALTER of the source changed earlier rows of a view, for unusual names
+- [WRONG-984](WRONG-984.md): A backslash before a tab or a line feed made TSV follow the rules of CSV
 - [WRONG-990](WRONG-990.md): -MergeState ignored its level
 - [WRONG-991](WRONG-991.md): SQL kept a backslash before a control character
 - [WRONG-992](WRONG-992.md): An Enum label in a type string loses the backslash of an unusual escape
+- [WRONG-993](WRONG-993.md): Beside v0.4, the groups of one result had two quantile levels
+- [WRONG-994](WRONG-994.md): -StateIf keeps a Nullable argument
 
 ## Crashes and failed guards
 
@@ -442,7 +445,15 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-793](HANG-793.md): A large insert with a priority times out beside queries
 - [HANG-810](HANG-810.md): With 200,000 partitions, a rebuild takes quadratic time and an election may never end
 - [HANG-812](HANG-812.md): A large batch of a Kafka producer counted as a bad message
+- [HANG-928](HANG-928.md): An archive that does not fit blocks the drops that would free the disks
 - [HANG-941](HANG-941.md): On starved cores, no DDL succeeds
+- [HANG-950](HANG-950.md): A lone replica that had missed `add-nodes` refused stale reads
+- [HANG-951](HANG-951.md): One pause during an outage of etcd made a restore wait for a flag (partly open)
+- [HANG-980](HANG-980.md): On full disks, the source of a view could not be made smaller
+- [HANG-981](HANG-981.md): One full replica blocks the drop that would free it
+- [HANG-982](HANG-982.md): A RESTORE that did not fit stopped all inserts
+- [HANG-985](HANG-985.md): After an erasure, other clusters refused every later backup
+- [HANG-988](HANG-988.md): A DELETE that would free a full disk waited for space
 
 ## Other broken promises
 
@@ -518,6 +529,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-920](OTHER-920.md): `SYSTEM SYNC REPLICA` failed for files that were held for a moment
 - [OTHER-944](OTHER-944.md): The end of a delete interrupts ATTACH BACKUP
 - [OTHER-960](OTHER-960.md): A file of an old disk was held although the table had its rows, detached
+- [OTHER-986](OTHER-986.md): A spill without a free descriptor gave an error that clients do not retry
+- [OTHER-987](OTHER-987.md): The status said that a full replica catches up by itself
 
 ## Faulty checks
 
@@ -555,6 +568,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [TEST-722](TEST-722.md): The count of probes depended on one tick
 - [TEST-790](TEST-790.md): One query of an exchange test had too few states
 - [TEST-914](TEST-914.md): The test of a throttled piece counted a correct retry
+- [TEST-927](TEST-927.md): The simulated operator did not name a disk that the status named
 - [TEST-940](TEST-940.md): Three scenarios no longer reached their rules with every seed
 - [TEST-942](TEST-942.md): A test assumed that the TTL drops all its inserts as whole parts
 
