@@ -45,3 +45,11 @@ func TestScheduleWithUnjournaledCommitConverges(t *testing.T) {
 		t.Errorf("violation with seed %d: %s", uint64(seed), failure)
 	}
 }
+
+// OTHER-931: the first ticket after a check without open tickets is abandoned, and must not count as renewed.
+func TestScheduleWithUnrenewedTicketBecomesIdle(t *testing.T) {
+	const seed = 9520002618
+	if failure := newGrowthSchedule(seed).run(); failure != "" {
+		t.Errorf("violation with seed %d: %s", uint64(seed), failure)
+	}
+}

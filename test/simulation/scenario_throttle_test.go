@@ -17,6 +17,7 @@ var throttleScenarios = []scenario{
 	{name: "table-has-too-many-parts", adjustLimits: useSmallTableLimit, run: runTableHasTooManyParts},
 	{name: "equal-insert-beside-full-partition", adjustLimits: useSmallPartLimit, run: runEqualInsertBesideFullPartition},
 	{name: "only-renewed-ticket-lasts", run: runOnlyRenewedTicketLasts},
+	{name: "unrenewed-ticket-causes-no-entry", run: runUnrenewedTicketCausesNoEntry},
 	{name: "long-build-keeps-no-abandoned-files", adjustLimits: useFrequentCheckpoints, run: runLongBuildKeepsNoAbandonedFiles},
 }
 
@@ -166,5 +167,17 @@ func runOnlyRenewedTicketLasts(s *script, r1, _, _ *node) {
 	}
 	if reply := s.call(&replication.Request{Commit: &replication.Commit{Ticket: renewed}}); reply.Outcome != replication.Done {
 		s.fail("the commit of the renewed ticket got %+v", reply)
+	}
+}
+
+// OTHER-931: the leader finds no open ticket at one check. The next ticket is never renewed, and the one after it is released.
+func runUnrenewedTicketCausesNoEntry(s *script, r1, _, _ *node) {
+	s.runFor(15 * time.Second)
+	s.reserveNewBlock("3", false)
+	released := s.reserveNewBlock("3", false).Ticket
+	s.call(&replication.Request{Release: &released})
+	s.runFor(30 * time.Second)
+	if closed := r1.machine.Manifest().ClosedTickets; closed != nil {
+		s.fail("the leader has logged ClosedTickets %+v, expected none without a renewed ticket", *closed)
 	}
 }

@@ -72,7 +72,8 @@ type Tickets struct {
 	loggedFloor                            uint64
 	expiredAt                              time.Duration
 	throttledUntil, backfillThrottledUntil time.Duration // When the next throttled insert may start.
-	// checkedFloor was the floor at checkedAt. hasUnlistedRelease says that a ticket was abandoned after the last manifest.ClosedTickets.
+	// checkedFloor was the oldest open ticket at checkedAt, or 0 if none was open.
+	// hasUnlistedRelease says that a ticket was abandoned after the last manifest.ClosedTickets.
 	checkedFloor       uint64
 	checkedAt          time.Duration
 	hasUnlistedRelease bool
@@ -173,10 +174,14 @@ func (t *Tickets) TakeClosedTickets(now time.Duration) *manifest.ClosedTickets {
 		return nil
 	}
 	previousTime, previousFloor := t.checkedAt, t.checkedFloor
-	if t.checkedAt, t.checkedFloor = now, t.GetFloor(); !t.hasUnlistedRelease || t.checkedFloor != previousFloor || t.abandonedBelow <= t.checkedFloor {
+	if t.checkedAt, t.checkedFloor = now, t.GetFloor(); len(t.open) == 0 {
+		t.checkedFloor = 0 // The floor names the next ticket, whose reservation would otherwise count as a renewal.
 		return nil
 	}
-	if oldest := t.open[t.checkedFloor]; oldest == nil || oldest.deadline <= previousTime+ticketTimeout { // It is not renewed, so the floor will rise.
+	if !t.hasUnlistedRelease || t.checkedFloor != previousFloor || t.abandonedBelow <= t.checkedFloor {
+		return nil
+	}
+	if t.open[t.checkedFloor].deadline <= previousTime+ticketTimeout { // It is not renewed, so the floor will rise.
 		return nil
 	}
 	closed := &manifest.ClosedTickets{EndSequence: t.lastSequence + 1, OpenSequences: slices.Sorted(maps.Keys(t.open))}
