@@ -414,6 +414,13 @@ func (g *group) findOpenWindow() string {
 // checkIdleRestore checks that a restore of a healthy group completes, and that only merges and the release of tickets
 // write to the registry.
 func (w *world) checkIdleRestore() {
+	// A slow sync that was requested before the faults stopped runs to its end, and a restore waits for every reachable journal.
+	for _, n := range w.listNodes() {
+		if remaining := n.syncEndsAt - w.now; remaining > 0 {
+			w.runFor(remaining + deliveryTime)
+			w.waitUntil(w.now+electionTime, (*group).findDivergence)
+		}
+	}
 	w.waitUntil(w.now+time.Minute, (*group).findOpenWindow)
 	for _, g := range w.groups {
 		if remaining := g.clients.lastCommitAt + leaderTransferWindow - w.now; remaining > 0 {

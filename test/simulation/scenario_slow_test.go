@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"testing"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/replication"
@@ -27,6 +28,7 @@ var slowScenarios = []scenario{
 	{name: "unmeasured-slow-disks", run: runUnmeasuredSlowDisks},
 	{name: "stalled-leader-with-link-to-follower-without-etcd", run: runStalledLeaderWithLinkToFollowerWithoutEtcd},
 	{name: "etcd-pauses-for-all", run: runEtcdPausesForAll},
+	{name: "restore-waits-for-slow-sync", run: runRestoreWaitsForSlowSync},
 	{name: "slow-periodic-read", run: runSlowPeriodicRead},
 	{name: "zone-returns", run: runZoneReturns},
 	{name: "follower-fails-before-confirmation", run: runFollowerFailsBeforeConfirmation},
@@ -249,4 +251,31 @@ func runSlowPeriodicRead(s *script, _, _, _ *node) {
 	s.runFor(time.Second)
 	s.restoreEtcd(s.backUpEtcd(), false)
 	s.waitFor("the registry is published again", func() bool { return s.readImage().IsUntouched })
+}
+
+// HANG-932: with these seeds, the promise of the second campaign of r2 waits for the sync that a campaign of r3 has started.
+func TestSecondCampaignSucceedsAfterRunningSync(t *testing.T) {
+	current := scenario{run: runUnmeasuredSlowDisks}
+	for _, seed := range []uint64{990002, 6300001} {
+		if failure := catchViolation(func() { current.runIn(newWorld(seed, current.getProfile())) }); failure != "" {
+			t.Errorf("violation with seed %d: %s", seed, failure)
+		}
+	}
+}
+
+// TEST-930: a restore waits for the journal of a reachable follower, and completes without a second command when the sync ends.
+func runRestoreWaitsForSlowSync(s *script, r1, _, r3 *node) {
+	s.setSyncSeconds(0, 0, 10)
+	s.saveNew("3")
+	s.runFor(deliveryTime)
+	s.setSyncSeconds(0, 0, 0)
+	r1.commandRestore(replication.RestoreCommand{})
+	s.runFor(idleTime)
+	if progress, isLeader := r1.machine.GetRestoreProgress(); !isLeader || progress.IsRecorded {
+		s.fail("during the sync of r3, isLeader is %t and IsRecorded %t, expected true and false", isLeader, progress.IsRecorded)
+	}
+	s.runFor(r3.syncEndsAt - s.now + time.Second)
+	if progress, _ := r1.machine.GetRestoreProgress(); !progress.IsRecorded {
+		s.fail("the restore is not complete 1 s after the sync of r3")
+	}
 }

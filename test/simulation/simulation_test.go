@@ -96,6 +96,14 @@ func TestRegressionSchedules(t *testing.T) {
 	}
 }
 
+// TEST-930: two syncs of a slow disk end 11 s after the other faults.
+func TestScheduleWithLateSyncCompletesRestore(t *testing.T) {
+	const seed = 9530003289
+	if failure := newSchedule(seed).run(); failure != "" {
+		t.Errorf("violation with seed %d: %s", uint64(seed), failure)
+	}
+}
+
 func TestScheduleIsDeterministic(t *testing.T) {
 	for seed := range uint64(2 * len(profiles)) {
 		first, second := newSchedule(seed), newSchedule(seed)

@@ -521,6 +521,10 @@ func (g *Group) handlePromise(from int, promise *Promise) {
 	}
 	c.reports[from], c.files[from] = &promise.Report, promise.Files
 	if from == g.config.Replica {
+		// After a timeout, this promise can have waited for a sync of the previous campaign. The voters still get prepareTimeout.
+		if g.election.prepareDoublings > 0 {
+			c.deadline = max(c.deadline, g.clock.Elapsed+prepareTimeout)
+		}
 		g.sendPrepares()
 	}
 	if getReporters(c.votes)&g.getReachable()&^getReporters(c.reports) == 0 {
