@@ -8,6 +8,7 @@ When the coordinators started empty 20 s later, the shard waited for `--assume-l
 **Fix.** The wait of two `verified` replicas uses a narrower flag, `MayLackProcess`.
 
 - It is not set if, at the last contact, neither the node nor the peer that it heard reached etcd. Heartbeats carry that. A first version asked the group's leader instead, which can need 6 s to notice an outage.
+- A second tester showed that this rule let two frozen replicas fork, because the outage can end during their pause. It now holds only for a process that has kept running (`pair-frozen-in-outage-of-etcd-and-wipe`).
 - The vote of a `verified` peer without the flag clears it.
 
 **Rejected.** To clear it once the two have heard each other for some time: a frozen process that resumes while the coordinators are being replaced would fork the shard again.

@@ -41,6 +41,7 @@ var isolationScenarios = []scenario{
 		s.waitForAnyLeader(r2, r3)
 	}},
 	{name: "pause-during-outage-of-etcd-and-wipe", run: runPauseDuringOutageOfEtcdAndWipe},
+	{name: "pair-frozen-in-outage-of-etcd-and-wipe", run: runPairFrozenInOutageOfEtcdAndWipe},
 	{name: "successive-pauses-after-wipe", run: runSuccessivePausesAfterWipe},
 	{name: "separate-isolations-and-wipe", run: runSeparateIsolationsAndWipe},
 }
@@ -165,6 +166,22 @@ func runPauseDuringOutageOfEtcdAndWipe(s *script, r1, r2, r3 *node) {
 	s.wipeEtcd()
 	s.registry.downUntil = [replicaCount]time.Duration{}
 	s.waitForAnyLeader(r2, r3)
+}
+
+// The outage ends while r2 and r3 are frozen, so a second process of r2 commits.
+func runPairFrozenInOutageOfEtcdAndWipe(s *script, r1, r2, r3 *node) {
+	s.saveNew("3")
+	s.waitForSync(r1, r2, r3)
+	outageEnd := s.now + 4*time.Second
+	s.registry.downUntil = [replicaCount]time.Duration{outageEnd, outageEnd, outageEnd}
+	s.runFor(3 * time.Second)
+	r3.pausedUntil = s.now + isolationTime
+	resume := runReplacement(s, r2, r1, r3)
+	s.wipeEtcd()
+	resume()
+	r2.scheduleTick(r2.process)
+	s.checkNoLeader()
+	r1.start()
 }
 
 // No leader ends the first isolation, because the restore is manual.

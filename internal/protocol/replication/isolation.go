@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"math"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -34,8 +33,10 @@ type isolationState struct {
 // The monotonic clock of a paused virtual machine can stop, so a step of the wall clock counts too.
 func (g *Group) detectIsolation(previous Clock) {
 	s, now := &g.isolation, g.clock.Elapsed
-	if now-s.contactAt > IsolationTimeout || g.clock.Wall.Round(0).Sub(previous.Wall.Round(0)) > IsolationTimeout {
-		s.detectedAt, s.mayLackProcess = now, s.mayLackProcess || !s.isRegistryDown
+	// A process that was paused has not tried the registry meanwhile, so an outage can have ended.
+	wasPaused := now-previous.Elapsed > IsolationTimeout || g.clock.Wall.Round(0).Sub(previous.Wall.Round(0)) > IsolationTimeout
+	if now-s.contactAt > IsolationTimeout || wasPaused {
+		s.detectedAt, s.mayLackProcess = now, s.mayLackProcess || !s.isRegistryDown || wasPaused
 	}
 	reachableCount := g.getReachable().Len()
 	if g.clock.IsRegistryMonitored || reachableCount == replicaCount || reachableCount == quorumSize && !s.lacksLinkToLeader {
@@ -54,7 +55,7 @@ func (g *Group) GetIsolationDeadline() time.Duration {
 		return 0
 	}
 	if g.isolation.isRegistryDown {
-		return math.MaxInt64
+		return g.clock.Elapsed + IsolationTimeout
 	}
 	return g.isolation.contactAt + IsolationTimeout
 }
