@@ -28,7 +28,7 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [LOSS-212](bugs/LOSS-212.md) | After a void, a staged last copy is deleted because its first block ID was never logged. | **Fixed** by a hold, also for a file that is staged after the void | The scenarios `last-copy-follows-unlogged-block` and `last-copy-is-staged-after-void` |
 | [LOSS-07](bugs/LOSS-07.md) | Parts that v0.2 has merged keep changed values of an added column. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** from values that a client supplied | `TestColumnsOfFormat1KeepTheirValues` for unmerged parts |
 | [WRONG-200](bugs/WRONG-200.md) | One `--abandon-ddl` gives up a `DELETE`, and a second brings it back. Replicas keep the deleted rows. | **Fixed** after finalization, for a finished delete by a refusal ([WRONG-450](bugs/WRONG-450.md)). If the second command is interrupted, or the abandoned catalog is gone, the logs of the shards replace it. That attempt fails if another delete has finished in between, or a shard has no leader. | `TestReinstatedDeleteReachesMergedParts`, `TestReinstatedFinishedDeleteHoldsMergedParts` |
-| [WRONG-201](bugs/WRONG-201.md) | A view counts the retry of a dropped or expired insert again, after a `RESTORE` or the loss of all journals. | **Partly.** [A `RESTORE`](bugs/WRONG-201-restore.md) is fixed, except from backups of v0.4. After lost journals the retry is refused, also beside an intact registry or in a restored table, and a queued one is kept as rejected. After a `TRUNCATE`, or beside newer rows, it is **[indistinguishable](unfixable-cases.md#after-a-forced-restore)** in the present format. | `TestStatementsOnThreeShards/counted`, `TestViewDoesNotCountRetryAfterLossOfJournals`, `TestExpectedFailureViewCountsRetryAfterTruncateAndLossOfJournals` |
+| [WRONG-201](bugs/WRONG-201.md) | A view counts the retry of a dropped or expired insert again, after a `RESTORE` or the loss of all journals. | **Partly.** [A `RESTORE`](bugs/WRONG-201-restore.md) is fixed, except from backups of v0.4. After lost journals the retry is refused, also beside an intact registry or in a restored table. **An attempt failed** for a queued one: it rejected new inserts too. After a `TRUNCATE`, or beside newer rows, it is **[indistinguishable](unfixable-cases.md#after-a-forced-restore)** in the present format. | `TestStatementsOnThreeShards/counted`, `TestViewDoesNotCountRetryAfterLossOfJournals`, `TestExpectedFailureViewCountsRetryAfterTruncateAndLossOfJournals` |
 | [WRONG-202](bugs/WRONG-202.md) | After `ADD SHARDS` and a second forced restore, `--keep-unproven` counts a retried token twice. | **Fixed** | `TestSecondForcedRestoreListsMovedTokens` |
 | [WRONG-203](bugs/WRONG-203.md) | A retry that overtakes its queued copy after `ADD COLUMN` stores other values. | **Fixed** | `TestRetryDoesNotOvertakeQueuedCopy` |
 | [WRONG-204](bugs/WRONG-204.md) | `RESTORE` revives deleted rows if the newest records of deletes are lost and the table is gone. | **Fixed** for lost records. To a cluster that never had the table, an older copy of the whole destination is indistinguishable from a current one. | `TestDeleteRecordsOfThreeClusters/ends` |

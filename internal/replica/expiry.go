@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -130,40 +129,12 @@ func readExpiry(ctx context.Context, table *schema.Table, file *part.File, layou
 	return expiry, err
 }
 
-// findExpiredInserts maps the index of an insert of file to whether all its rows have expired at the Unix time nowSeconds.
-// It ignores the rows for which the TTL fails.
-func findExpiredInserts(ctx context.Context, table *schema.Table, file *part.File, layout TableLayout, nowSeconds int64) (map[uint32]bool, error) {
-	if !layout.HasTTL() {
-		return nil, nil
-	}
-	if mayBeExpired, _ := analyzeExpiry(ctx, layout, nowSeconds, file.GetRanges); !mayBeExpired {
-		return nil, nil
-	}
-	isExpired := map[uint32]bool{}
-	_, err := findRows(ctx, table, file, layout, func(rows *column.Block) (bool, error) {
-		last := len(rows.Vectors) - 1
-		expiredRows, err := layout.SelectExpiredRows(ctx, &column.Block{RowCount: rows.RowCount, Vectors: rows.Vectors[:last]}, nowSeconds)
-		if err != nil {
-			return false, err
-		}
-		for row, insertIndex := range column.GetValues[uint32](rows.Vectors[last]) {
-			_, hasExpired := slices.BinarySearch(expiredRows, uint32(row))
-			if _, isKnown := isExpired[insertIndex]; !isKnown || !hasExpired {
-				isExpired[insertIndex] = hasExpired
-			}
-		}
-		return false, nil
-	}, func(error) bool { return false }, part.InsertColumnID)
-	return isExpired, err
-}
-
 // findRows passes the columns of the TTL in file to examine, and the error of each row for which that fails to examineFailure.
-// It stops as soon as one of them returns true, and reports whether one has. The columns extraIDs follow those of the TTL.
+// It stops as soon as one of them returns true, and reports whether one has.
 func findRows(
 	ctx context.Context, table *schema.Table, file *part.File, layout TableLayout, examine func(*column.Block) (bool, error), examineFailure func(error) bool,
-	extraIDs ...schema.ColumnID,
 ) (isFound bool, _ error) {
-	reader, ids := part.NewReader(table, layout), slices.Concat(layout.GetTTLColumns(), extraIDs)
+	reader := part.NewReader(table, layout)
 	reader.Context = ctx
 	visit := func(rows *column.Block, _ int) error {
 		return part.IsolateFailures(ctx, rows, func(rows *column.Block, _ int) error {
@@ -184,7 +155,7 @@ func findRows(
 			var segment *part.Segment
 			segment, err = file.LoadSegment(index)
 			for granule := 0; err == nil && granule < segment.GranuleCount() && !isFound; granule++ {
-				err = cmp.Or(reader.VisitRows(segment, granule, ids, visit), ctx.Err())
+				err = cmp.Or(reader.VisitRows(segment, granule, layout.GetTTLColumns(), visit), ctx.Err())
 			}
 		}
 		return err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -67,14 +66,6 @@ func (r recoveryGroup) GetTable() (*schema.Table, recovery.Layout) { return r.g.
 
 func (r recoveryGroup) CreateDeletes(isSelected func(schema.Delete) bool) *part.Deletes {
 	return r.g.createSelectedDeletes(r.g.table, isSelected, false)
-}
-
-func (r recoveryGroup) FindExpiredInserts(ctx context.Context, table *schema.Table, file *part.File) (map[uint32]bool, error) {
-	layout, err := r.g.host.config.CompileTable(table)
-	if err != nil {
-		return nil, err
-	}
-	return findExpiredInserts(ctx, table, file, layout, time.Now().Unix())
 }
 
 func (r recoveryGroup) OpenSnapshot(ctx context.Context, options part.ReadOptions) (*part.Snapshot, error) {

@@ -14,7 +14,8 @@ import (
 )
 
 // The home has dropped one insert and expired another, and then loses its journals while their retries are queued. The IDs from 100 have expired.
-func TestViewDoesNotCountQueuedRetryAfterLossOfJournals(t *testing.T) {
+// WRONG-201. It is correct that the view has one row of each of those two. Every new insert must be counted in any case.
+func TestExpectedFailureViewCountsQueuedRetryAfterLossOfJournals(t *testing.T) {
 	const concurrentCount = 20
 	f := startFixture(t, localcluster.Options{})
 	f.query("ALTER TABLE events MODIFY TTL toDateTime(if(id >= 100, 1000000000, 4000000000))")
@@ -46,7 +47,6 @@ func TestViewDoesNotCountQueuedRetryAfterLossOfJournals(t *testing.T) {
 	f.startNodes(f.home...)
 	f.waitForSuccess("restore", "--from-parts", "--void-missing", "--keep-unproven")
 	const selectCounts = "SELECT splitByChar(' ', batch)[1] AS name, %s FROM %s GROUP BY name ORDER BY name"
-	f.requireResult(fmt.Sprintf(selectCounts, "sum(row_count)", "counts"), "concurrent\t10\ndropped\t1\nexpired\t1\nkept\t1\nnew\t1\npartly\t2")
-	f.requireResult(fmt.Sprintf(selectCounts, "count(), min(id)", "events")+" SETTINGS read_rejected_inserts = 1", "concurrent\t10\t108\ndropped\t1\t1\nexpired\t1\t100")
-	f.waitForStatus("12 acknowledged rows are kept outside the table")
+	f.requireResult(fmt.Sprintf(selectCounts, "sum(row_count)", "counts"), "concurrent\t20\ndropped\t2\nexpired\t2\nkept\t1\nnew\t1\npartly\t2")
+	f.requireResult("SELECT count() FROM events SETTINGS read_rejected_inserts = 1", "0")
 }

@@ -188,8 +188,6 @@ type deliveryRun struct {
 	pinned []*part.File
 	// askedShards can have taken an insert, or have had it before.
 	askedShards map[int]bool
-	// expiredBlocks has, for each file that was examined, the inserts whose rows in it have all expired.
-	expiredBlocks map[*replay.File]map[manifest.Block]bool
 }
 
 // planRuns runs under the mutex. It returns nil if the replica can deliver nothing now.
@@ -231,7 +229,7 @@ func (r *deliveryRun) writeInserts(ctx context.Context) error {
 		r.handles[file], file.Partition, files = handle, manifest.GetTargetPartition(file.Partition), append(files, file)
 	}
 	dequeue := &replication.Dequeue{Dequeue: manifest.Dequeue{Parts: r.plan.Parts}, PlannedAt: r.plan.Position}
-	r.askedShards, r.expiredBlocks = map[int]bool{}, map[*replay.File]map[manifest.Block]bool{}
+	r.askedShards = map[int]bool{}
 	err := replay.ScanBatches(files, func(batch replay.Batch) error {
 		indexesByHome := map[int][]int{}
 		for index, block := range batch.Blocks {
@@ -369,13 +367,6 @@ func (r *deliveryRun) writeBlocks(ctx context.Context, batch replay.Batch, index
 		var selected []shard.Selection
 		for _, selection := range selections {
 			rows, isKnown := replay.SelectQueuedRows(selection)
-			if isKnown && selection.MayBeForgotten && target == replay.Home {
-				isForgotten, err := r.hasForgottenRows(ctx, batch, indexes[selection.Block], rows)
-				if err != nil {
-					return nil, nil, err
-				}
-				isKnown = !isForgotten
-			}
 			if mayWrite != nil {
 				isAllowed, err := mayWrite(indexes[selection.Block], selection)
 				if err != nil {
@@ -409,50 +400,11 @@ func (r *deliveryRun) writeBlocks(ctx context.Context, batch replay.Batch, index
 	return refused, nil
 }
 
-// hasForgottenRows reports whether the home would refuse batch.Blocks[index] from its client, because the views can have counted rows
-// that it lacks. selection is a result of replay.SelectQueuedRows, with MayBeForgotten.
-func (r *deliveryRun) hasForgottenRows(ctx context.Context, batch replay.Batch, index int, selection shard.Selection) (bool, error) {
-	for _, file := range batch.Sources[index] {
-		if slices.Contains(selection.SavedPartitions, file.Partition) {
-			continue
-		}
-		if slices.Contains(selection.ForgottenPartitions, file.Partition) {
-			return true, nil
-		}
-		if expired, err := r.getExpiredBlocks(ctx, file); err != nil || expired[batch.Blocks[index]] {
-			return err == nil, err
-		}
-	}
-	return false, nil
-}
-
-func (r *deliveryRun) getExpiredBlocks(ctx context.Context, file *replay.File) (map[manifest.Block]bool, error) {
-	if expired, isKnown := r.expiredBlocks[file]; isKnown {
-		return expired, nil
-	}
-	isExpired, err := r.group.Group.FindExpiredInserts(ctx, r.table, r.handles[file])
-	if err != nil {
-		return nil, fmt.Errorf("evaluate the TTL of the queued part %s: %w", file.Name, err)
-	}
-	expired, insertIndex := map[manifest.Block]bool{}, uint32(0)
-	if err := r.handles[file].ScanInserts(func(insert part.Insert) error {
-		if isExpired[insertIndex] {
-			expired[GetBlock(insert)] = true
-		}
-		insertIndex++
-		return nil
-	}); err != nil {
-		return nil, err
-	}
-	r.expiredBlocks[file] = expired
-	return expired, nil
-}
-
 func (r *deliveryRun) keepRejected(ctx context.Context, batch replay.Batch, indexes []int) error {
 	if indexes == nil {
 		return nil
 	}
-	r.group.Logger.Error("the home of queued inserts has their tokens with other values, or its views can have counted them, so they are kept as rejected", "count", len(indexes))
+	r.group.Logger.Error("the home of queued inserts has their tokens with other values, so they are kept as rejected", "count", len(indexes))
 	refused, err := r.writeBlocks(ctx, batch, slices.Sorted(slices.Values(indexes)), r.group.ID.Shard, replay.Rejected, nil)
 	if refused != nil {
 		return errcode.New(errcode.LogicalError, "%d rejected inserts conflict with each other", len(refused))

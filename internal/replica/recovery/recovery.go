@@ -47,8 +47,6 @@ type Group interface {
 	GetTable() (*schema.Table, Layout)
 	// CreateDeletes returns the selected deletes of that schema, or nil. It runs under the mutex.
 	CreateDeletes(isSelected func(schema.Delete) bool) *part.Deletes
-	// FindExpiredInserts maps the index of an insert of file to whether the TTL of table covers all its rows now.
-	FindExpiredInserts(ctx context.Context, table *schema.Table, file *part.File) (map[uint32]bool, error)
 	OpenSnapshot(ctx context.Context, options part.ReadOptions) (*part.Snapshot, error)
 	// StartTask and RunTask run work that ends with the group, in a new goroutine or in the caller's.
 	StartTask(task func(context.Context))
