@@ -66,9 +66,6 @@ func checkCountedBatches(history *History, promise Promise, subject string, inse
 		if isCounted { // That refusal promises what a success does.
 			insert.Outcome = Succeeded
 		}
-		if promise == ViewIsExact && insert.IsQueued && canBeForgotten(history, insert, endOfTime) { // Its delivery gets that refusal, and keeps it as rejected.
-			insert.Outcome = Unknown
-		}
 		attemptsByBatch[insert.Batch] = append(attemptsByBatch[insert.Batch], insert.Operation)
 		if insert.Code != 0 && !isCounted && !isForgotten && insert.Code != errcode.NetworkError && !insert.HasRetryableStatus {
 			report(ErrorsAreRetryable, "batch %d of %s: %s", insert.Batch, subject, insert.Operation)

@@ -89,3 +89,19 @@ func TestForgottenRowsNeedExpiryOrDropBeforeLossOfJournals(t *testing.T) {
 		}
 	}
 }
+
+func TestLossOfJournalsExcusesNoQueuedBatch(t *testing.T) {
+	for batch := range uint64(3) { // A permanent, a dropped and an expiring one.
+		insert := ViewInsert{succeedAt(35), batch}
+		insert.IsQueued = true
+		history := History{
+			Statements:     []Statement{{Operation: succeedAt(1), Text: "ALTER TABLE d." + viewSourceDrop}},
+			DataLossFaults: []DataLossFault{{Kind: NoLoss, LosesJournals: true, Start: 10, CommandTime: 20, End: 30}},
+			ViewInserts:    []ViewInsert{insert},
+			ViewReads:      []ViewRead{{Operation: succeedAt(60)}},
+		}
+		if violations := checkViews(&history); len(violations) != 1 {
+			t.Errorf("the view lacks batch %d: violations %v, expected 1", batch, violations)
+		}
+	}
+}

@@ -44,6 +44,20 @@ func requireFork(t *testing.T, run func(s *script, r1, r2, r3 *node)) {
 	}
 }
 
+// The image is so recent that r3 is not isolated, and has read no higher revision. It is correct that the group waits for r1.
+func TestExpectedFailureRecentImageOfEtcdMemoryIsAccepted(t *testing.T) {
+	requireFork(t, func(s *script, r1, r2, r3 *node) {
+		diskBackup, etcdBackup := r2.disk.copyAsOld(), s.backUpEtcd()
+		s.isolate(r3)
+		s.saveNew("3")
+		r1.crash()
+		s.restartWithDisk(r2, diskBackup)
+		s.revertEtcdMemory(etcdBackup)
+		s.connectAll()
+		s.checkNoLeader()
+	})
+}
+
 // The old process of r2 keeps running, and it and r3 hear each other. It is correct that the group waits for r1.
 func TestExpectedFailureConnectedPairMissesReplacement(t *testing.T) {
 	requireFork(t, func(s *script, r1, r2, r3 *node) {
