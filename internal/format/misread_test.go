@@ -155,6 +155,7 @@ func TestBackslashBeforeSeparatorKeepsRulesOfTabSeparated(t *testing.T) {
 		{"TSV", fields, "1\ta\tb\\\\\n", `1,'a','b\\'`},
 		{"TSV", "path String", "b\\\\\n", `'b\\'`},
 		{"TSVWithNames", fields, "id\tname\tpath\n1\ta\tb\\\n", `1,'a','b\n'`},
+		{"TSVWithNames", "path String", "\"path\"\n\"a\"\nb\\\n", `'a';'b\\'`}, // The quoted header selects the rules of CSV.
 		{"TSVRaw", "path String", "b\\\n", `'b\\'`},
 		{"CSV", "path String", "b\\\n", `'b\\'`},
 	}, []readCase{

@@ -25,3 +25,5 @@ After the loss of a cluster every table is a restored one, so a table under the 
 Also left: rows that pass through a `Null` table, or from an original through a third table, a source under the name in its backup, the seventeenth source, a backup of the filled table, and a table that was filled before finalization.
 
 **Tests.** `TestStatementsOnThreeShards/original` and `/filled` fail without the fix. `TestExpectedFailureDeleteOfFilledTableIsNotChecked` shows what is left.
+
+A `TRUNCATE` exempts an original, but keeps its detached and frozen rows. A tester returned deleted rows that way. No fix was attempted: `ATTACH BACKUP` leaves no record in the catalog.

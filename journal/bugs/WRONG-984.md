@@ -7,3 +7,5 @@
 - **Unchanged:** CRLF is a line end also after a backslash, so that value keeps its backslash. ClickHouse reads an escaped carriage return there, or refuses the file.
 - **Cost:** Raw text whose first row has a field that ends in a backslash gets code 117, and needs `TSVRaw`. Stored rows are not repaired, because nothing identifies them.
 - **Test:** `TestBackslashBeforeSeparatorKeepsRulesOfTabSeparated`.
+
+**A regression,** found by a tester: if a quoted header selected the rules of CSV, the added line feed became an empty row. The reader now skips it if the last row has not needed it.

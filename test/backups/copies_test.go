@@ -329,6 +329,16 @@ func testFilledTableDoesNotReturnDeletedRows(f *fixture) {
 	f.requireResult("SELECT arraySort(groupArray(id)) FROM filled.t", "[2,3,4]")
 }
 
+// WRONG-913. TRUNCATE keeps the detached rows. The last EXCHANGE should be refused.
+func TestExpectedFailureTruncatedOriginalReturnsAttachedRows(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1, "")
+	f.runStatements("CREATE TABLE t "+eventColumns, "INSERT INTO t VALUES (1, 1, '')", "BACKUP TABLE t TO File('b')", "RESTORE TABLE t AS other FROM File('b')",
+		"EXCHANGE TABLES t AND other", "DELETE FROM t WHERE id = 1",
+		"ALTER TABLE other DETACH PARTITION 1", "TRUNCATE TABLE other", "ALTER TABLE other ATTACH PARTITION 1", "EXCHANGE TABLES t AND other")
+	f.requireResult("SELECT count() FROM t WHERE id = 1", "1")
+}
+
 // WRONG-913. A table that a query has filled belongs to no lineage. The result should lack the deleted row, or a statement should be refused.
 func TestExpectedFailureDeleteOfFilledTableIsNotChecked(t *testing.T) {
 	t.Parallel()

@@ -57,8 +57,9 @@ type transferRequest struct {
 	IsVerification bool
 }
 
-// fullDiskTimeout is how long a load waits for space. The sources of a finished merge use theirs until they are removed.
-const fullDiskTimeout = 20 * time.Second
+// fullDiskTimeout is how long a load waits for space. The sources of a finished merge keep theirs for 2 s, to be recycled.
+// Live inserts use up their headroom meanwhile, so it must be short.
+const fullDiskTimeout = 3 * time.Second
 
 // transferReport has the totals so far.
 type transferReport struct {
