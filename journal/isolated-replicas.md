@@ -58,4 +58,5 @@ That is the intended wait, so the operator now passes the flag there. The simula
 - The registry is not visibly damaged, but etcd runs on old data directories whose revision is not below the last that the two have read. That equals an outage of the whole network in which the coordinators also restart.
   A node sees only the new Raft term, so it cannot tell this from an outage without a restart. The coordinators [could report theirs](check-changed-tests.md#the-remaining-cases-of-loss-202).
 - An isolation that is shorter than 5 s after the last read of etcd is overdue. That takes 2 s, or 0.2 s for each shard above ten.
+- A node without tables, [for the first table](bugs/LOSS-935.md).
 - For the catalog, by reading: a node without tables, or whose monotonic clock has stopped and whose wall clock has not been set, is never isolated. And two `verified` nodes still confirm their copy until one of them has found its key ahead, so statements can miss that DDL while the shard waits.

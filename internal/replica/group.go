@@ -131,6 +131,9 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 		MaxBlockedJitter: time.Duration(h.config.Topology.GetShardCount()-1) * blockedJitterPerShard,
 		FormatVersion:    h.GetFormatVersion, ReserveRestoreBytes: h.registry.ReserveRestoreBytes, GetVoidedBatches: g.getVoidedBatches,
 	}, disk, h.readClock())
+	if hasMissedCreation && h.IsIsolated() {
+		g.machine.InheritIsolation()
+	}
 	g.conditions.files.FS, g.conditions.files.Directory = h.config.FS, g.files.GetPath(conditionsDirectory)
 	g.files.LogFailure("read "+failedRowsFile, g.loadFailedRows())
 	g.deletes.wakeup = make(chan struct{}, 1)

@@ -230,9 +230,14 @@ func TestStatusNamesNodeWithTwoProcesses(t *testing.T) {
 // wipeAfterMissedReplacement pauses the second and third node while write runs on a replacement of the third, with the first as its peer.
 // Those two are down when the paused ones resume, and a wipe has erased the registration of the replacement.
 func (f *fixture) wipeAfterMissedReplacement(write func(replacement *clustertest.Node)) {
-	t := f.t
 	f.insertBatches(f.Nodes[0], 1)
 	f.verifyReplicas()
+	f.replaceAndWipe(write)
+}
+
+// replaceAndWipe is wipeAfterMissedReplacement for verified replicas, and for any number of shards.
+func (f *fixture) replaceAndWipe(write func(replacement *clustertest.Node)) {
+	t := f.t
 	holder, isolated, frozen := f.Nodes[0], f.Nodes[1], f.Nodes[2]
 	require.NoError(t, errors.Join(isolated.Pause(), frozen.Pause()))
 	isolationTimer := time.After(replication.IsolationTimeout + time.Second)
@@ -295,4 +300,49 @@ func TestPeerThatMissedReplacementWaitsAfterWipe(t *testing.T) {
 	f.startNodes(frozen)
 	f.insertBatches(isolated, 1)
 	f.verifyReplicas()
+}
+
+const missedTableInsert = "INSERT INTO missed SETTINGS insert_shard_id = 1 VALUES (1)"
+
+// missTableCreation runs preparation on two shards. The paused nodes of the first then learn from the second of a table that has one row in the first.
+func missTableCreation(t *testing.T, preparation string) *fixture {
+	f := startFixture(t, localcluster.Options{Shards: 2, OnExit: func(*localcluster.Process, error) {}})
+	f.waitForRegistrations()
+	f.query(f.Nodes[0], preparation)
+	for _, node := range f.Nodes {
+		node.WaitForResult(t, "SELECT count() FROM system.replicas WHERE is_readonly", "0")
+	}
+	f.replaceAndWipe(func(*clustertest.Node) {
+		f.query(f.Nodes[0], "CREATE TABLE IF NOT EXISTS missed (id UInt8) ENGINE = MergeTree ORDER BY id")
+		f.Nodes[0].MustExecuteWithRetries(t, client.Request{Query: missedTableInsert, Token: "first"})
+	})
+	f.Nodes[1].WaitForResult(t, "SELECT count() FROM system.replicas WHERE table = 'missed'", "1")
+	return f
+}
+
+// LOSS-935.
+func TestTableThatIsolatedPairMissedWaitsAfterWipe(t *testing.T) {
+	t.Parallel()
+	f := missTableCreation(t, "SYSTEM SYNC REPLICA ON CLUSTER default "+table)
+	holder, isolated, frozen := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	second := client.Request{Query: missedTableInsert, Token: "second"}
+	clustertest.WaitUntil(t, "the insert is refused because of the isolation", func() error {
+		_, err := isolated.Execute(t, second)
+		if err == nil {
+			t.Fatal("the insert succeeds without the only running copy of the previous one")
+		}
+		return findText(err.Error(), "paused or isolated since the last leader: s1r2, s1r3")
+	})
+	frozen.Kill()
+	f.startNodes(holder, frozen)
+	isolated.MustExecuteWithRetries(t, second)
+	isolated.WaitForResult(t, "SELECT count() FROM missed SETTINGS select_sequential_consistency = 1", "2")
+}
+
+// LOSS-935. Only groups record an isolation. It is correct that the shard waits for the node that has the first row.
+func TestExpectedFailureIsolatedPairWithoutTablesMissesFirstTable(t *testing.T) {
+	t.Parallel()
+	f := missTableCreation(t, "DROP TABLE IF EXISTS "+table+" SYNC")
+	f.Nodes[1].MustExecuteWithRetries(t, client.Request{Query: missedTableInsert, Token: "second"})
+	f.Nodes[1].WaitForResult(t, "SELECT count() FROM missed SETTINGS select_sequential_consistency = 1", "1")
 }

@@ -1,6 +1,8 @@
 package operations
 
 import (
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -132,4 +134,30 @@ func TestDeleteOfMostRowsOfLargePartFinishesOnFullDisks(t *testing.T) {
 	node.MustExecuteWithRetries(t, client.Request{Query: "DELETE FROM ads.large WHERE id % 100 != 0"})
 	node.WaitForResult(t, "SELECT min(is_done) FROM system.mutations WHERE table = 'large'", "1")
 	node.WaitForResult(t, "SELECT count(), sum(id) FROM ads.large", "10000\t4999500000")
+}
+
+// HANG-936. A hundredth of the rows has nearly all of the part's 8 MB. It is correct that the delete finishes within the 3 MiB that are free for merges.
+func TestExpectedFailureDeleteOfFewWideRowsWaitsOnFullDisks(t *testing.T) {
+	t.Parallel()
+	f := startFixtureOnSmallDisks(t, localcluster.Options{})
+	node := f.Nodes[0]
+	node.Query(t, "CREATE TABLE ads.wide (id UInt32, payload String) ORDER BY id")
+	var rows []byte
+	for id := range 10_000 {
+		payload := []byte{}
+		if id%100 == 0 {
+			payload = make([]byte, 80_000)
+			_, _ = rand.Read(payload)
+		}
+		rows = append(binary.AppendUvarint(binary.LittleEndian.AppendUint32(rows, uint32(id)), uint64(len(payload))), payload...)
+	}
+	node.MustExecuteWithRetries(t, client.Request{Query: "INSERT INTO ads.wide FORMAT RowBinary", Data: rows, Token: "wide"})
+	node.Query(t, "OPTIMIZE TABLE ads.wide FINAL SETTINGS alter_sync = 2")
+	node.Query(t, "SYSTEM SYNC REPLICA ON CLUSTER default ads.wide")
+	release := f.limitFreeSpace(smallDiskBytes/3+3<<20, f.Nodes...)
+	node.MustExecuteWithRetries(t, client.Request{Query: "DELETE FROM ads.wide WHERE id % 100 = 0"})
+	node.WaitForResult(t, "SELECT is_done, latest_fail_reason LIKE '%is full%' FROM system.mutations WHERE table = 'wide'", "0\t1")
+	node.WaitForResult(t, "SELECT count() FROM ads.wide", "9900")
+	release()
+	node.WaitForResult(t, "SELECT is_done FROM system.mutations WHERE table = 'wide'", "1")
 }

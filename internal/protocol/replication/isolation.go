@@ -60,6 +60,11 @@ func (g *Group) GetIsolationDeadline() time.Duration {
 	return g.isolation.contactAt + IsolationTimeout
 }
 
+// InheritIsolation follows New if the node is isolated. What the process has missed can include the start of this group.
+func (g *Group) InheritIsolation() {
+	g.isolation.detectedAt, g.isolation.mayLackProcess = g.clock.Elapsed, true
+}
+
 // endIsolation follows a confirmation by a leader, or the election of this replica.
 func (g *Group) endIsolation() {
 	g.isolation = isolationState{contactAt: g.clock.Elapsed, isRegistryDown: g.isolation.isRegistryDown}
@@ -94,7 +99,7 @@ func (e *Evidence) mayHaveMissedReplacement(decision Decision, replicas reporter
 		return first.MayLackProcess && (second.MayLackProcess || isClockBehind(second, first.UnixTime))
 	}
 	isRegistryDamaged := decision.RegistryProblem != "" || !e.Image.IsUntouched
-	hasStarted := decision.Adopted.Index > 0 // The registry of a new group is absent without any damage.
+	hasStarted := decision.Adopted.Index > 0 || e.IsStarted // The registry of a new group is absent without any damage.
 	return isRegistryDamaged && hasStarted && replicas.voters != manifest.AllReplicas &&
 		len(pair) == quorumSize && (isIsolatedPair(pair[0], pair[1]) || isIsolatedPair(pair[1], pair[0]))
 }
