@@ -11,7 +11,7 @@ A documented limit is no fix, so this table has the present outcome of each. It 
 | [LOSS-201](bugs/LOSS-201.md) | While a shard is down or slow, an insert that reuses a token for other values is acknowledged, and stays outside the table. | **Fixed** by default. It remains in a table that [asks for the queue](queue-opt-in.md), if no replica with the token answers. | `TestOnlyRequestedQueueTakesInserts`, `TestExpectedFailureResultLacksAcknowledgedInsertWithReusedToken` |
 | [LOSS-20](bugs/LOSS-20.md) | An old disk and an old image of etcd's memory fork a shard while its only current replica is down. | **Fixed** by a wait, [also if the third replica was cut off](isolated-replicas.md). An image that is under 10 s old is [indistinguishable](unfixable-cases.md#equal-to-a-harmless-history). | `TestOldDiskWaitsAfterRevertOfEtcdMemory`, and the scenario `isolated-replica-and-memory-image` |
 | [LOSS-18](bugs/LOSS-18.md) | After a wipe, two replicas start on old copies of their disks while the third is behind. Later inserts are lost. | **[Indistinguishable](unfixable-cases.md#equal-to-a-harmless-history)** from a restart after a wipe. A witness in another shard was not built. | `TestEmptyOrOldDiskDoesNotOutvoteHolder` for the case with an empty disk |
-| [LOSS-202](bugs/LOSS-202.md) | The older of two processes of a node prevails once etcd has forgotten it, and acts like an old disk. | **Fixed** by its exit, or by [a wait](isolated-replicas.md) if one peer was cut off throughout. It is [indistinguishable](unfixable-cases.md#equal-to-a-harmless-history) if the old process has heard that peer, or etcd returns on old data directories. It is **open**, and not yet attempted, if the replacement never reaches etcd. | `TestFrozenProcessExitsAfterWipeAndRestartOfShard`, `TestPeerThatMissedReplacementWaitsAfterWipe`, `TestExpectedFailureConnectedPairMissesReplacement` |
+| [LOSS-202](bugs/LOSS-202.md) | The older of two processes of a node prevails once etcd has forgotten it, and acts like an old disk. | **Fixed** by its exit, or by [a wait](isolated-replicas.md) if one peer was cut off throughout. It is [indistinguishable](unfixable-cases.md#equal-to-a-harmless-history) if the old process has heard that peer. It is **open**, and not yet attempted, if the replacement never reaches etcd, if etcd returns on old data directories, or [in a cluster without tables](bugs/LOSS-935.md). | `TestFrozenProcessExitsAfterWipeAndRestartOfShard`, `TestPeerThatMissedReplacementWaitsAfterWipe`, `TestExpectedFailureConnectedPairMissesReplacement` |
 | [LOSS-15](bugs/LOSS-15.md), [LOSS-36](bugs/LOSS-36.md) | After a reset, clickhouse-connect sends only the rest of a file, which is stored. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** on a used connection, or if the rest starts with the column names. The other cases are refused. | `TestResetUploadOfClickHouseConnectSavesAllRows`, `TestRowOfPossibleRemainderIsNoHeader` for the refusals |
 | [LOSS-68](bugs/LOSS-68.md) | clickhouse-go loses flushed rows under `WithCloseOnFlush()`, or at a second `Send`. | **[Indistinguishable](unfixable-cases.md#defects-of-a-driver)** for that option, without a token, if the first node fails before it has shared the `Flush`, and if the remainder then repeats the shared rows. Otherwise **fixed** by a refusal on every node, also after a complete attempt. It compares [a sample](bugs/LOSS-68.md#each-attempt-has-its-own-record) of the rows, so a remainder that differs only outside that is saved. | `TestRepeatedSendIsRefusedByOtherNode`, `TestRemainderWithEqualFirstRowIsRefused`, `TestRemainderOfInterruptedRetryIsRefused`, `TestExpectedFailureRemainderWithEqualRowsIsSaved`, `TestGoDriverDiscardsErrorOfCloseOnFlush`, `TestGoDriverOmitsFlushedRowsFromSecondSend` |
 | [LOSS-307](bugs/LOSS-307.md) | Two `Null` tables with one target share their streams, so a producer skips records. | **Fixed** for new views, and by a refusal once a table has claimed the stream. **An attempt failed** for a second producer that sends first: its refusal also stopped the right producer. | `TestNullTablesOfVersion4RefuseStreamOfOther`, `TestExpectedFailureNullTablesOfVersion4ShareStreams` |

@@ -1,40 +1,37 @@
-# A long run with mixed faults
+# Long runs with mixed faults
 
 **Question.** Does a cluster recover by itself from overload and from full, slow and failing disks, with exact rows and without leaks?
 
-**Method.** Two shards and three coordinators share three cores. Each node has 768 MiB, and an ext4 file system of 1,500 MiB on a real disk. Clients write to 13 tables, with streams, views, deletes, a TTL and DDL, and a checker compares their record with the promises.
-Up to two faults overlap: overload, no bytes, no inodes, few descriptors, slow and stalled disks, failing system calls, pauses, isolation and wipes. The harness restarts a node that exits, and runs no repair command. Other tests loaded the machine throughout.
+**Method.** Two shards and three coordinators share three cores, and four in the later runs. Each node has 768 MiB, and an ext4 file system of 1,500 MiB on a real disk. Clients write to 13 tables, with streams, views, deletes, a TTL and DDL, and a checker compares their record with the promises.
+Up to two faults overlap: overload, no bytes, no inodes, few descriptors, slow and stalled disks, failing system calls, pauses, isolation and wipes. The harness restarts a node that exits, and runs no repair command. Other tests loaded the machine throughout, at a lower priority from the third run on.
 
-| | 56ea65e4 | 71ffe108, seed 9003 |
-| --- | --- | --- |
-| Duration | 26 minutes | **46 minutes of a planned 60.** The harness stopped at [HANG-941](bugs/HANG-941.md). |
-| Rows | Exact | Exact, in 1,934,751 observations beside 244 faults |
-| Erasures | Finished | All finished, of which 280 had been acknowledged |
-| Stray files | [OTHER-814](bugs/OTHER-814.md) | None |
+| | 56ea65e4 | 71ffe108, seed 9003 | 2a0647d9, seed 9004 |
+| --- | --- | --- | --- |
+| Duration | 26 minutes | **46 of 60 minutes.** It stopped at [HANG-941](bugs/HANG-941.md). | 60 minutes |
+| Faults; observations | | 244; 1,934,751 | 453; 3,378,233 |
+| Rows | Exact | Exact | Exact |
+| Erasures | Finished | Finished; 280 acknowledged | Finished; 417 acknowledged |
+| Recovery: median; 90%; slowest, s | | 1.6; 5.0; **143** | 0.8; 4.0; 10.2 |
+| Exits of a node | | 6 | 25 |
+| Stray files | [OTHER-814](bugs/OTHER-814.md) | [CRASH-945](bugs/CRASH-945.md) | CRASH-945 |
 
-The second run also had these results.
+**The checker's reports.** The second run had eight stale marks that it does not allow. By the times in the logs, all fell in repeated elections of etcd, for which reads may be marked.
+The third had 47 retries without a token that got code 117. Each came over half an hour after its first attempt, and after many changes of leader, so its age was [uncertain](../docs/clients.md#the-window). They stored nothing.
 
-- The median of 168 recoveries took 1.6 s, and 90% took at most 5.0 s. The slowest took 55, 62 and 143 s. Only the last is explained.
-- Eight reads had a stale mark that the checker does not allow, because the harness had aimed no fault at etcd. [etcd had no stable leader](#the-stale-marks) during each.
-- Nodes exited six times. A failed rename at the activation of a part, a failed sync and a full journal still end the process.
+**Exits.** Of the 25, 22 followed a rename that failed with `ENOSPC` at the activation of a part, and 3 a failed sync. Both still end the process.
 
-| Each node | At the start | 90 s after all tables were truncated |
-| --- | --- | --- |
-| Descriptors | 41 to 42 | 66 to 68 |
-| Heap | 6 to 7 MiB | 87 to 144 MiB |
-| Files | 15 to 16 | 26 to 242 |
+## Levels
 
-**So the levels did not return.** In the first run, the heap was log entries and caches, and the files were damaged parts that a replica keeps in `detached/`, and conditions of failed deletes, which go after 30 minutes. The second run was not examined that far.
+| Each node, in the third run | At the start | After 22 and 53 minutes of load | 90 s after all tables were truncated |
+| --- | --- | --- | --- |
+| Descriptors | 41 to 42 | 822 to 1,154; 1,096 to 1,194 | 72 to 78 |
+| Heap, MiB | 6 to 7 | 166 to 410; 197 to 338 | 119 to 170 |
+| Files | 15 to 16 | | 23 to 381 |
 
-## The stale marks
+**So the levels do not return to those of a new node.**
 
-The checker excuses a mark only during a fault that the harness has aimed at the registry. The eight others fall into two periods, in which the machine was so loaded that the coordinators missed their election timeout of 0.5 s.
-
-| Period | Faults of the harness | Marked reads | Leaders that etcd elected | The nodes' logs |
-| --- | --- | --- | --- | --- |
-| 17:55:57 to 17:57:01 | Overload, no inodes | Four of `flood` | 7 in 49 s | Timeouts of all three members, and `etcdserver: no leader` |
-| 18:26:03 to 18:26:25 | Stalled syncs on two nodes | Two of `copied`, and one each of `streamed` and `plain` | 4 in 11 s | The same |
-
-After its start, etcd held no election outside 17:56 and 18:25 to 18:29, and no such mark appeared elsewhere. None of these tables has an insert queue, so [HANG-205](bugs/HANG-205.md) was a wrong guess.
-The marks are those of [an etcd that refuses or delays reads](../docs/guarantees.md#reads), which the guarantee of fresh results excludes, and v0.4 has the same rule. The nodes do not log which of its cases a read has met, so that is inferred from the times.
-Nothing was changed. A longer election timeout would spare some of those elections, and would lengthen every failover of etcd.
+| Remainder | What it is |
+| --- | --- |
+| Descriptors | About 30 more sockets, and the journal's tables |
+| Heap | The largest items are the journal's memory table and caches, and each table's retained log. Each of those has a limit. The rest was not attributed. |
+| Files | One node had 244 in `detached/`. A replica keeps each part that it could not read, until an operator [deletes it](../docs/runbook.md#a-corrupt-part). It also had 85 of a `FREEZE` whose `UNFREEZE` a fault had failed, and conditions of failed deletes, which go after 30 minutes. The others were CRASH-945. |

@@ -112,6 +112,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-921](LOSS-921.md): Two concurrent backups to one path of a directory could both succeed
 - [LOSS-922](LOSS-922.md): FREEZE on a node that had missed DDL made an incomplete backup
 - [LOSS-925](LOSS-925.md): The incremental backup of a clone took a file with the deletes of its original
+- [LOSS-935](LOSS-935.md): A table that an isolated pair had missed started an empty history
 - [LOSS-946](LOSS-946.md): DROP VIEW beside inserts removed rows that queries had returned
 - [LOSS-947](LOSS-947.md): A forced catalog that gave up the end of a RESTORE deleted later inserts
 
@@ -446,6 +447,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-810](HANG-810.md): With 200,000 partitions, a rebuild takes quadratic time and an election may never end
 - [HANG-812](HANG-812.md): A large batch of a Kafka producer counted as a bad message
 - [HANG-928](HANG-928.md): An archive that does not fit blocks the drops that would free the disks
+- [HANG-932](HANG-932.md): A second campaign on slow disks left its voter too little time
+- [HANG-936](HANG-936.md): A DELETE of few but wide rows waits on full disks
 - [HANG-941](HANG-941.md): On starved cores, no DDL succeeds
 - [HANG-950](HANG-950.md): A lone replica that had missed `add-nodes` refused stale reads
 - [HANG-951](HANG-951.md): One pause during an outage of etcd made a restore wait for a flag (partly open)
@@ -527,6 +530,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-818](OTHER-818.md): A failing query log lowered the health only under steady queries
 - [OTHER-912](OTHER-912.md): The check of copied positions refused the asterisk of another table
 - [OTHER-920](OTHER-920.md): `SYSTEM SYNC REPLICA` failed for files that were held for a moment
+- [OTHER-931](OTHER-931.md): A ticket that was never renewed caused a `ClosedTickets` entry
 - [OTHER-944](OTHER-944.md): The end of a delete interrupts ATTACH BACKUP
 - [OTHER-960](OTHER-960.md): A file of an old disk was held although the table had its rows, detached
 - [OTHER-986](OTHER-986.md): A spill without a free descriptor gave an error that clients do not retry
@@ -569,6 +573,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [TEST-790](TEST-790.md): One query of an exchange test had too few states
 - [TEST-914](TEST-914.md): The test of a throttled piece counted a correct retry
 - [TEST-927](TEST-927.md): The simulated operator did not name a disk that the status named
+- [TEST-930](TEST-930.md): The simulator took a group with a running slow sync for healthy
 - [TEST-940](TEST-940.md): Three scenarios no longer reached their rules with every seed
 - [TEST-942](TEST-942.md): A test assumed that the TTL drops all its inserts as whole parts
 
