@@ -573,6 +573,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [TEST-790](TEST-790.md): One query of an exchange test had too few states
 - [TEST-914](TEST-914.md): The test of a throttled piece counted a correct retry
 - [TEST-927](TEST-927.md): The simulated operator did not name a disk that the status named
+- [TEST-929](TEST-929.md): The oracle took a replica that was only behind for an empty one
 - [TEST-930](TEST-930.md): The simulator took a group with a running slow sync for healthy
 - [TEST-940](TEST-940.md): Three scenarios no longer reached their rules with every seed
 - [TEST-942](TEST-942.md): A test assumed that the TTL drops all its inserts as whole parts

@@ -109,6 +109,7 @@ const (
 type disk struct {
 	retriedBlocks map[manifest.Block]bool // The held inserts that an operator has found in another home of their token.
 
+	hasJoinedNewGroup       bool // Since its journal was last erased. It has then lost no insert.
 	id                      uint64
 	state                   diskState
 	journal, durableJournal journalImage
@@ -150,6 +151,7 @@ func newDisk() *disk {
 }
 
 func (d *disk) eraseJournal() {
+	d.hasJoinedNewGroup = false
 	d.journal = journalImage{blocks: map[schema.BlockID][]manifest.BlockWrite{}}
 	d.durableJournal, d.unsyncedWrites, d.state = d.journal.clone(), nil, emptyDisk
 }
@@ -208,7 +210,7 @@ func (d *disk) createFile(name string, records []insertRecord) {
 // copyDurable returns the disk as a power loss that keeps nothing unsynced would leave it.
 func (d *disk) copyDurable() *disk {
 	return &disk{
-		id: d.id, state: d.state, catalog: d.catalog, vote: d.vote, hasLostVotes: d.hasLostVotes,
+		id: d.id, state: d.state, hasJoinedNewGroup: d.hasJoinedNewGroup, catalog: d.catalog, vote: d.vote, hasLostVotes: d.hasLostVotes,
 		held: maps.Clone(d.held), holdReasons: maps.Clone(d.holdReasons), onlyStagedNames: slices.Clip(d.onlyStagedNames),
 
 		journal: d.durableJournal.clone(), durableJournal: d.durableJournal.clone(),

@@ -54,6 +54,8 @@ type processFacts struct {
 	diskID     uint64
 	diskState  diskState // At the start.
 	isVerified bool
+	// isNewMember says that the disk is empty, and had joined the group as a new one before the process started.
+	isNewMember bool
 	// verifiedAfter is the last epoch for which the process can have reported before it was verified.
 	verifiedAfter manifest.Epoch
 	applied       *history
@@ -82,11 +84,13 @@ func (o *oracle) observeStart(n *node) {
 	} else if n.disk.state == emptyDisk && n.machine.GetStatus().LastIndex > 0 {
 		n.disk.state = intactDisk // It has durably journaled the epoch start that admits it.
 	}
-	n.processFacts = processFacts{diskID: n.disk.id, diskState: n.disk.state, applied: o.histories[historyKey{}]}
+	isNewMember := n.disk.state == emptyDisk && n.disk.hasJoinedNewGroup && n.disk.journal.exists && !n.disk.journal.state.Recovering
+	n.processFacts = processFacts{diskID: n.disk.id, diskState: n.disk.state, isNewMember: isNewMember, applied: o.histories[historyKey{}]}
 	o.processes[n.id] = &n.processFacts
 }
 
 func (o *oracle) observeNewGroup(n *node) {
+	n.disk.hasJoinedNewGroup = true
 	o.hasForgottenCreation = o.hasForgottenCreation || n.generation > 0
 }
 
@@ -225,7 +229,9 @@ func (o *oracle) mayLoseEntries(start *history, damage registryDamage) bool {
 		return true // The same, if it adopts a registry that looks untouched.
 	}
 	// The first excluded combination: old copies of two disks, while the third replica is behind. That equals a restart after a wipe.
-	return reportCount == replicaCount && counts[emptyDisk] == 0
+	// A disk that was erased before the catalog recorded the start of the group, and that then joined it, is only behind.
+	hasNewMember := slices.ContainsFunc(start.entry.EpochStart.Processes[:], func(id manifest.ProcessID) bool { return o.processes[id] != nil && o.processes[id].isNewMember })
+	return reportCount == replicaCount && (counts[emptyDisk] == 0 || counts[oldDisk] == 2 && hasNewMember)
 }
 
 // getReportedState returns the state of the disk with which reporter took part in start. A disk that the adopted

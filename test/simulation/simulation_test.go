@@ -112,3 +112,11 @@ func TestScheduleIsDeterministic(t *testing.T) {
 		}
 	}
 }
+
+// TEST-929: two old disks return after a wipe, beside a replica that has joined the new group after the loss of its journal.
+func TestTwoOldDisksBesideNewMemberAreOutsideFaultModel(t *testing.T) {
+	const seed = 8300000028
+	if failure := newSchedule(seed).run(); failure != "" {
+		t.Errorf("violation with seed %d: %s", uint64(seed), failure)
+	}
+}
