@@ -6,6 +6,8 @@ Each cell of `bench ingest` was to reach 2x ClickHouse, also over the native pro
 
 ## Result
 
+This section is of 44c242ea. [A later one](#the-46-cases-at-b331733e) has the present figures of `bench ingest`.
+
 **All three cases miss half at the median, 200 tables by far. Four cells miss 2x, and the geometric mean of 4.73 misses 6x.**
 Both tables are from a virtual machine with 32 Zen 3 CPUs and one disk that ran nothing else. Its CPUs waited for the host for about a second at most in a run.
 
@@ -44,6 +46,60 @@ The geometric mean of the 46 medians is 4.73, and those of the runs are 4.77, 4.
 **A busy machine overstated the mean.** One run of 6b17f032 on 3 busy CPUs of a Zen 5 had 5.72, with 1.90 and 2.04 for a million rows in Native and the native protocol, but 0.92 and 0.96 for 200 tables.
 Its median ratios to 76083bc in the four cases above were 0.60, 0.55, 0.63 and 0.98. On that machine 20a83397 had 1.61 in Native with 100,000 rows, where 6b17f032 had 4.26, 1.79 with a million and 1.05 with 200 tables,
 in one run. The cheaper merges and staging of [the drain](drain-cpu.md) came in between.
+
+## The 46 cases at b331733e
+
+**The geometric mean of the 46 medians is 4.50, which misses 6x, and seven medians miss 2x.** 3117d35a has 4.50, and four such medians.
+
+`bench ingest --binary BUILD --seed N --filter GROUP`, for N from 101 to 103, on an otherwise idle virtual machine with 32 AMD EPYC CPUs and one disk. The builds alternated, 3117d35a first, without a warm-up round.
+Four sets of 8 CPUs ran at the same time, and each took the next of 16 groups of cases, with a new cluster for each group. Every count and checksum of a completed case equaled ClickHouse's.
+
+| Seeds 101, 102, 103 | 3117d35a | b331733e |
+| --- | --- | --- |
+| Geometric mean of the run | 4.33, 4.40, 4.58 | 4.58, 4.51 (43 cases), 4.37 |
+| Seconds that the CPUs waited for the host, in total | 2, 212, 22 | 8, 368, 2 |
+| Stored bytes over ClickHouse's: `ads.events` | 0.74 to 0.81 | 0.73 to 0.80 |
+| Narrow and wide rows | 0.62 to 0.64 | 0.62 to 0.64 |
+| 1 kB strings | 0.91 to 0.96 | 0.90 to 0.96 |
+
+The host was busy during seed 102, and the run of b331733e reached its timeout of 203 s before its last three cases had ended. They are marked "none", and their median is the mean of two runs.
+
+b331733e, with the three seeds in each cell:
+
+| Rows | Rows per insert | Native | Native protocol | RowBinary | CSV | JSONEachRow |
+| --- | ---: | --- | --- | --- | --- | --- |
+| `ads.events` | 100 | 9.32, 11.02, 8.71 | 9.08, 9.68, 6.90 | 12.11, 7.48, 7.92 | 9.86, 10.81, 8.22 | 10.99, 9.65, 7.06 |
+| `ads.events` | 1,000 | 8.37, none, 9.54 | 7.25, 7.03, 8.28 | 9.30, 10.13, 9.54 | 8.67, 7.89, 8.86 | 9.65, 9.76, 9.08 |
+| `ads.events` | 10,000 | 7.34, 6.49, 5.19 | 6.73, 5.76, 5.78 | 5.39, 5.49, 6.72 | 6.27, 5.58, 3.75 | 7.13, 6.42, 6.88 |
+| `ads.events` | 100,000 | 2.75, none, 3.83 | 2.80, none, 3.36 | 2.88, 2.44, 3.32 | 2.98, 3.32, 3.53 | 3.51, 3.32, 3.52 |
+| `ads.events` | 1,000,000 | 2.39, 2.32, **1.95** | **1.70**, 2.10, **1.82** | 2.92, 2.72, 2.31 | 2.89, 3.52, 3.39 | 3.55, 3.22, 3.40 |
+| Narrow | 10,000 | 9.05, 8.69, 9.48 | 6.50, 6.32, 5.99 | 7.59, 9.07, 8.58 | 8.72, 7.30, 9.69 | 7.64, 7.16, 7.55 |
+| Wide | 10,000 | 4.44, 4.45, 4.37 | 4.42, 4.73, 4.62 | 5.44, 5.08, 5.62 | 5.46, 5.47, 4.82 | 4.81, 5.73, 5.30 |
+| 1 kB strings | 10,000 | **1.72**, **1.73**, **1.51** | 2.53, **1.98**, **1.40** | **1.48**, **1.47**, **1.60** | 2.44, **1.69**, **1.72** | 2.56, 2.85, 2.33 |
+| 30 partitions | 10,000 | 4.91, 4.27, 3.25 | 3.37, 4.80, 3.40 |  |  |  |
+| 30 partitions | 100,000 | 4.30, 3.76, 6.09 | 3.61, 4.29, 4.85 |  |  |  |
+| 200 tables | 1,000 | **1.31**, **1.24**, **1.17** | **1.23**, **1.15**, **1.26** |  |  |  |
+
+3117d35a:
+
+| Rows | Rows per insert | Native | Native protocol | RowBinary | CSV | JSONEachRow |
+| --- | ---: | --- | --- | --- | --- | --- |
+| `ads.events` | 100 | 7.60, 8.56, 8.62 | 8.17, 7.62, 8.35 | 9.68, 9.47, 8.50 | 9.99, 9.18, 9.63 | 9.95, 7.33, 13.21 |
+| `ads.events` | 1,000 | 8.35, 8.04, 9.69 | 8.38, 7.86, 8.68 | 9.43, 9.51, 10.79 | 9.84, 4.76, 10.60 | 9.17, 9.86, 9.97 |
+| `ads.events` | 10,000 | 6.19, 6.69, 4.83 | 5.92, 4.76, 6.27 | 6.29, 6.94, 5.47 | 5.67, 5.99, 5.85 | 6.01, 6.59, 5.80 |
+| `ads.events` | 100,000 | 2.52, 3.29, 3.02 | 2.70, 2.96, 3.20 | 2.96, 3.04, 2.53 | 2.97, 3.26, 3.00 | 3.63, 3.64, 3.26 |
+| `ads.events` | 1,000,000 | **1.40**, 2.15, 2.12 | 2.14, **1.92**, 2.04 | 2.76, 2.65, 2.83 | 3.28, 3.52, 3.63 | 3.19, 3.38, 3.11 |
+| Narrow | 10,000 | 7.50, 5.28, 9.00 | 6.19, 5.75, 7.53 | 8.51, 8.57, 9.49 | 8.55, 8.79, 8.56 | 6.84, 8.01, 8.09 |
+| Wide | 10,000 | 4.64, 5.09, 4.69 | 5.12, 4.32, 4.07 | 3.66, 4.74, 4.66 | 4.94, 4.79, 5.58 | 4.93, 4.87, 5.38 |
+| 1 kB strings | 10,000 | **1.66**, 2.66, 2.49 | 2.26, 2.49, **1.56** | **1.53**, **1.35**, **1.84** | **1.81**, **1.98**, 2.73 | 2.51, 2.66, 2.72 |
+| 30 partitions | 10,000 | 4.87, 3.59, 4.35 | 3.75, 3.55, 4.72 |  |  |  |
+| 30 partitions | 100,000 | 3.75, 4.82, 3.36 | 3.60, 4.25, 4.16 |  |  |  |
+| 200 tables | 1,000 | **1.08**, **1.33**, **1.11** | **1.04**, **1.19**, **0.90** |  |  |  |
+
+The means of the two builds do not differ by more than their runs do. Both are below the 4.73 of 44c242ea, which was not run again, so the cause may be the code, the machine or the split into groups.
+
+**1 kB strings now miss 2x in four of five formats, and in Native b331733e may be slower than 3117d35a:** the medians are 1.72 and 2.49, and the ranges overlap. That was not profiled.
+Every run of those rows, in both builds, paid for `OPTIMIZE FINAL`.
 
 ## Each change
 

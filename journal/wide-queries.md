@@ -1,6 +1,6 @@
 # Queries that the engine was not tuned to
 
-The design and its measurements are those of commit 4651145. [The last section](#the-port) has what changed in the product.
+The design and its measurements are those of commit 4651145. [The port](#the-port) has what changed in the product, and [the last section](#the-held-out-set-at-b331733e) the present figures.
 
 ## Problem
 
@@ -93,3 +93,23 @@ The builds alternated, on 2 million rows and three busy cores. CPU time over Cli
 | Also: a literal of up to 8 bytes is one comparison, `x+` is one step, and an anchored replacement searches once and reuses its bounds | 1.95, 1.84, 1.84 | 1.33, 1.25, 1.37 |
 
 I expected the first row to suffice. The cost was the count of steps, not the cost of each. This query was profiled, so it no longer counts as held out.
+
+## The held-out set at b331733e
+
+**The geometric mean of 0.84 misses the target of 0.8, and two queries miss 2x at the median.** 3117d35a has the same mean.
+
+`taskset -c 0-7 bench wide --binary BUILD --dir DIRECTORY --rows 2000000 --seed 101 --sets held-out`, on an otherwise idle virtual machine with 32 AMD EPYC CPUs. Each build loaded its rows once, and then the builds alternated.
+All 28 answers passed the comparison with ClickHouse in every run. CPU time over ClickHouse's, with every query that exceeded 1.5 in a run:
+
+| | 3117d35a | b331733e |
+| --- | --- | --- |
+| Geometric mean | **0.84, 0.84, 0.83** | **0.87, 0.83, 0.84** |
+| `site_flows` | **2.30, 2.34, 2.51** | **2.45, 2.27, 2.19** |
+| `first_directories` | 1.94, 1.87, **2.07** | **2.01, 2.01**, 1.72 |
+| `text_volume` | 1.81, 1.89, 1.90 | 1.97, 1.86, 1.95 |
+| `sort_parameters` | 1.94, 1.92, 1.97 | 1.92, **2.01**, 1.84 |
+| `top_searches` | 1.70, 1.62, 1.57 | 1.47, 1.50, 1.49 |
+| Elapsed time over ClickHouse's, geometric mean | 0.74, 0.75, 0.74 | 0.74, 0.74, 0.72 |
+
+The manual had 0.7, from [the port](#the-port), on four busy cores. That build was not run again, so the cause of the difference may be the code, the machine or the number of threads.
+The default of 5 million rows and the set `reports` were not run.
