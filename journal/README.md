@@ -17,7 +17,7 @@ their time. [Performance](../docs/performance.md) has the current ones, and [the
 | A node under load | [The scheduler](scheduler.md), [the admission of queries](query-overload.md), [the priorities before it](flood-scheduling.md), [the page cache](page-cache.md), [direct writes](write-cache.md), [the CPU time of a drain](drain-cpu.md), [more data than memory](real-size.md), [the garbage collector](garbage-collector.md), [files, connections and merge memory](node-resources.md), [the owner of each file](file-ownership.md), [work that keeps failing](failing-work.md), [duties of a single node](single-node-duties.md), [a long run with mixed faults](mixed-faults.md), [the leads at the limits](limit-leads.md) |
 | Scale | [Where the time goes](time-tables.md), [The main job on 120 machines](120-machines.md), [slow replicas](slow-replicas.md), [120 and 999 nodes](999-nodes.md), [idle nodes and many tables](idle-cost.md), [one shard at ten times the size](growth.md), [the restore storm](restore-storm.md), [the load on etcd](etcd-overload.md), [writes resume before the checkpoint](partial-checkpoint.md), [one node that calls all others](fan-out.md), [connections in a large cluster](connection-cost.md) |
 | Simulation | [A million schedules](long-simulation.md), [removed rules](simulator-mutations.md), [the catalog](catalog-simulation.md), [failed schedules](failed-schedules.md), [new schedules and a review of the oracle](check-schedules.md) |
-| Checks and reviews | [Fault and crash tests](fault-tests.md), [the history check](history-check.md), [directed checks of recovery](directed-recovery-checks.md), [contracts with dependencies](dependency-contracts.md), [the design review](design-review.md), [the first upgrade](first-upgrade.md), [cases that no server rule fixes](unfixable-cases.md), [copies and upgrades](check-copies-and-upgrades.md), [identity and tables](check-identity-and-tables.md), [recovery](check-recovery.md), [analytical SQL](check-analytical-sql.md), [streams and relays](check-streams-and-relays.md), [histories and changed tests](check-histories-and-tests.md), [rollups, packs and ensemble IDs](check-rollups-and-packs.md), [the queue and added shards](check-queue-and-growth.md), [deletes and reports](check-deletes-and-reports.md), [the reproductions of old bugs](check-regressions.md), [separate machines](check-separate-machines.md), [the final check](check-final.md), [the late fixes](check-late-fixes.md), [schedules and allowances](check-schedules-and-allowances.md), [backups and the guard of drops](check-backups.md), [the queue, input tables and format 5](check-queue-and-inputs.md), [stored expressions and canceled copies](check-stored-expressions.md), [the proven rollups](check-proven-rollups.md), [evidence and salvage](check-evidence-and-salvage.md), [sums of views and copies](check-view-sums-and-copies.md), [incomplete reads](check-incomplete-reads.md), [the transport and inserts](check-transport-and-inserts.md), [the admission of queries](check-query-admission.md), [query memory and restored copies](check-memory-and-restored-copies.md), [disks and duties](check-disks-and-duties.md), [the progress of deletes and DDL](check-deletes-and-ddl-progress.md), [documented losses](check-documented-losses.md), [partial fetches](check-partial-fetches.md), [salvage progress](check-salvage-progress.md), [the narrowed allowances](check-narrowed-allowances.md), [retries, discards and owned streams](check-last-identity-fixes.md), [the guards of old bugs](guards-of-old-bugs.md), [operators' actions beside disasters](disaster-combinations.md), [changed tests and promises](check-changed-tests.md) |
+| Checks and reviews | [Fault and crash tests](fault-tests.md), [the history check](history-check.md), [directed checks of recovery](directed-recovery-checks.md), [contracts with dependencies](dependency-contracts.md), [the design review](design-review.md), [the first upgrade](first-upgrade.md), [cases that no server rule fixes](unfixable-cases.md), [copies and upgrades](check-copies-and-upgrades.md), [identity and tables](check-identity-and-tables.md), [recovery](check-recovery.md), [analytical SQL](check-analytical-sql.md), [streams and relays](check-streams-and-relays.md), [histories and changed tests](check-histories-and-tests.md), [rollups, packs and ensemble IDs](check-rollups-and-packs.md), [the queue and added shards](check-queue-and-growth.md), [deletes and reports](check-deletes-and-reports.md), [the reproductions of old bugs](check-regressions.md), [separate machines](check-separate-machines.md), [the final check](check-final.md), [the final histories](check-final-histories.md), [the late fixes](check-late-fixes.md), [schedules and allowances](check-schedules-and-allowances.md), [backups and the guard of drops](check-backups.md), [the queue, input tables and format 5](check-queue-and-inputs.md), [stored expressions and canceled copies](check-stored-expressions.md), [the proven rollups](check-proven-rollups.md), [evidence and salvage](check-evidence-and-salvage.md), [sums of views and copies](check-view-sums-and-copies.md), [incomplete reads](check-incomplete-reads.md), [the transport and inserts](check-transport-and-inserts.md), [the admission of queries](check-query-admission.md), [query memory and restored copies](check-memory-and-restored-copies.md), [disks and duties](check-disks-and-duties.md), [the progress of deletes and DDL](check-deletes-and-ddl-progress.md), [documented losses](check-documented-losses.md), [partial fetches](check-partial-fetches.md), [salvage progress](check-salvage-progress.md), [the narrowed allowances](check-narrowed-allowances.md), [retries, discards and owned streams](check-last-identity-fixes.md), [the guards of old bugs](guards-of-old-bugs.md), [operators' actions beside disasters](disaster-combinations.md), [changed tests and promises](check-changed-tests.md) |
 | Measuring | [The cost of the fixes of format 5](cost-of-format-5.md), [Measurements of earlier builds](earlier-measurements.md), [The baseline](baseline.md), [the load generator](load-generator.md), [the drill as an ordinary client](ordinary-clients.md), [the ingest benchmark](benchmark-method.md) |
 
 [Open work](open-work.md) lists the targets that are missed or not started. [Documented losses](documented-losses.md) has the outcome of each loss and wrong answer that v0.4 listed as a limit.
