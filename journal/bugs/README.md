@@ -448,6 +448,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-812](HANG-812.md): A large batch of a Kafka producer counted as a bad message
 - [HANG-928](HANG-928.md): An archive that does not fit blocks the drops that would free the disks
 - [HANG-932](HANG-932.md): A second campaign on slow disks left its voter too little time
+- [HANG-933](HANG-933.md): After a wipe, a node could not confirm the catalog until the next DDL
 - [HANG-936](HANG-936.md): A DELETE of few but wide rows waits on full disks
 - [HANG-941](HANG-941.md): On starved cores, no DDL succeeds
 - [HANG-950](HANG-950.md): A lone replica that had missed `add-nodes` refused stale reads

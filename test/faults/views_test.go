@@ -135,6 +135,19 @@ func TestExpectedFailureViewCountsRetryAfterTruncateAndLossOfJournals(t *testing
 	f.requireCounts("[(0,4)]", "2")
 }
 
+// WRONG-201. The new row hides that the partition was dropped, so the view has 3 rows of batch 0 instead of 2.
+func TestExpectedFailureViewCountsRetryBesideNewRowsAfterLossOfJournals(t *testing.T) {
+	t.Parallel()
+	f := startViewFixture(t, "")
+	f.query(f.holder, "ALTER TABLE source DROP PARTITION 1")
+	f.query(f.holder, "INSERT INTO source SETTINGS insert_shard_id = 1, insert_deduplication_token = 'new' VALUES (1, 1)")
+	f.restoreFromParts()
+	f.query(f.holder, buildViewInsert(0))
+	if actual, expected := f.query(f.survivor, countViewRows), "[(0,3),(1,1)]"; actual != expected {
+		t.Errorf("the view has %s, expected the %s of the known issue", actual, expected)
+	}
+}
+
 // Batch 0 has lost a partition to a drop, and batch 1 its only one to the TTL. No part file has a record of those rows.
 func TestViewDoesNotCountRetryAfterLossOfJournals(t *testing.T) {
 	t.Parallel()

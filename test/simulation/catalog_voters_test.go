@@ -274,7 +274,10 @@ func (t *catalogTask) confirm(attemptCount int, finish func(hasDivergence bool, 
 		case decision.Err != nil || len(o.History) == 0 || attemptCount == 0:
 			finish(false, errCatalogUnavailable)
 		case decision.Undecided != nil:
-			t.maintain(func() { t.confirm(attemptCount-1, finish) })
+			t.observe(false, func(o consensus.Observation) {
+				o.IsBarrier = true
+				t.runRound(o, nil, func() { t.confirm(attemptCount-1, finish) })
+			})
 		default:
 			finish(o.CheckDivergence() != nil, nil)
 		}

@@ -120,3 +120,11 @@ func TestTwoOldDisksBesideNewMemberAreOutsideFaultModel(t *testing.T) {
 		t.Errorf("violation with seed %d: %s", uint64(seed), failure)
 	}
 }
+
+// HANG-933: only the witness has the vote that supersedes an entry.
+func TestScheduleWithSupersededVoteConverges(t *testing.T) {
+	const seed = 8300803230
+	if failure := newSchedule(seed).run(); failure != "" {
+		t.Errorf("violation with seed %d: %s", uint64(seed), failure)
+	}
+}

@@ -105,6 +105,8 @@ func (c *Catalog) decideEntry(ctx context.Context, entry *consensus.Entry) error
 	if err != nil || o.History.GetHead() != entry.Parent {
 		return err
 	}
+	// The witness alone can have the empty vote that supersedes entry. A confirmation does not read that, so the voters must get one too.
+	o.IsBarrier = true
 	if err := (&proposer{Catalog: c, observation: o}).run(ctx); c.current.Load().history.GetHead() == entry.Parent {
 		return err
 	}

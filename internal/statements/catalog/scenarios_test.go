@@ -53,6 +53,7 @@ var scenarios = []struct {
 	{"proposer-dies-between-entries", clusterSize{1, 1}, false, runProposerDiesBetweenEntries},
 	{"lost-reply", clusterSize{1, 1}, false, runLostReply},
 	{"late-votes", clusterSize{1, 1}, false, runLateVotes},
+	{"vote-is-superseded-only-in-witness", clusterSize{1, 1}, false, runVoteIsSupersededOnlyInWitness},
 	{"client-disconnects", clusterSize{1, 1}, false, runClientDisconnects},
 	{"power-loss-and-wipe", clusterSize{1, 1}, false, runPowerLossAndWipe},
 	{"restart-with-one-node-down", clusterSize{1, 1}, false, runRestartWithOneNodeDown},
@@ -588,6 +589,27 @@ func runDropThroughOutdatedClusterFile(s script) {
 	s.cutOff(outageTime, s.listReplicas(3)...)
 	s.execute(outdated, dropTableKind)
 	s.crashNode(outdated, time.Millisecond)
+}
+
+// HANG-933: only the author has voted for its entry. The round that repairs the witness after a wipe reaches no voter.
+func runVoteIsSupersededOnlyInWitness(s script) {
+	author, _, _ := s.start()
+	s.delayRequest = func(source, target *simulatedNode, request any) time.Duration {
+		if _, isAccept := request.(*consensus.AcceptRequest); isAccept && target != author {
+			return 20 * outageTime
+		}
+		return 0
+	}
+	s.execute(author, addColumnKind)
+	s.cutOff(outageTime, author)
+	s.advanceClock(outageTime / 4)
+	s.wipeRegistry()
+	s.advanceClock(outageTime / 2)
+	s.delayRequest = nil
+	s.advanceClock(outageTime)
+	if _, err := s.confirmFirstTable(author); err != nil {
+		s.fail("%s cannot confirm the catalog without a fault: %v", author.Name, err)
+	}
 }
 
 func runCreatorDies(s script) {
