@@ -1,5 +1,38 @@
 # Final histories
 
+## The last build
+
+A model that wrote none of the code recorded 27 minutes of faults on real processes of bf3e7bf7, with the external checker and the mixed faults that are described [below](#runs).
+Each seed ran once, for 250 s, on a memory file system. The machine's load reached 380 during the first six, which lowered their fault counts. No run lost or doubled an acknowledged insert.
+
+| Seed | Options and faults | Faults | Observations | Verdict |
+| --- | --- | --- | --- | --- |
+| 98000 | Mixed, with empty and old disks | 22 | 371,857 | No violation |
+| 98001 | `--added-shards 2`; mixed. Its violation ended it after about 155 s. | 12 | 150,899 | **1 violation** |
+| 98002 | `--backups --lifecycle`; mixed, with kills of all processes | 28 | 230,878 | No violation |
+| 98003 | `--disk-mib 1100`; power losses, wipes and rollbacks | 34 | 267,907 | No violation |
+| 98004 | `--lifecycle --ddl-delay 0.4`; wipes, rollbacks, partitions and pauses | 34 | 257,755 | No violation |
+| 98005 | `--lifecycle --ddl-delay 0.3 --shards 1 --max-faults 4`; the same kinds | 39 | 244,558 | **8 violations**, in one read |
+| 98006 | `--added-shards 2 --lifecycle`; kills, wipes, rollbacks, partitions and pauses | 70 | 338,384 | No violation |
+
+**98001 matches the open part of [HANG-941](bugs/HANG-941.md).** At the peak of the load, the checker did not get `SYSTEM SYNC REPLICA` through for all tables within 75 s. The last one waited behind other DDL for its timeout of 10 s.
+Other DDL still succeeded, `status` was `HEALTHY`, and the next attempt passed in 4 s.
+
+**98005 shows an open bug: a stale read of a view's target can lack rows that the same replica has returned before.** It lacked eight inserts, and had older and newer ones.
+With archives in a loop and one partitioned node, that repeated in 4 of 9 trials of 50 s, and in one at e8f04fc6. A trial without archives passed. Every such result was marked stale, and later reads were exact.
+The cause, by reading: the plan follows the catalog, in which an archive has finished, and no longer derives its rows. The target's replica has not logged that yet, so `applyRollups` still hides them as pending.
+
+**[HANG-933](bugs/HANG-933.md): no defect found.** The barrier is an ordinary round. It completes an undecided entry, and first waits for running rounds. The new scenario fails without it.
+The simulator runs the same barrier, but omits those waits and the check that the entry is still open, so it runs more of them.
+Concurrent DDL and lookups on every node ran for 45 s, once without faults and twice with 13 wipes beside pauses and partitions. All 971 statements succeeded within 3.1 s, and no lookup missed one.
+Without faults, nine nodes ran 421 statements, against 398 at e8f04fc6. These runs do not show that they reached the superseded vote.
+
+**[TEST-929](bugs/TEST-929.md): the allowance is no wider than the first excluded combination, and seed 8300000028 has those faults.** It requires three reports, two old disks, a damaged registry and a third disk that has lost no entry since it joined.
+But the reason for that exclusion does not cover this seed, whose state equals no harmless history. The adopted journal has only two epoch starts, while the catalog records that the group has logged a definition.
+`isLogMissing` detects that only for an empty journal. This needs two copies from before a table's first definition, and was not tried on real processes.
+
+## The build before it
+
 A model that wrote none of the code recorded 41 minutes of faults on real processes of e8f04fc6, and tested its last six fixes.
 Eight of ten runs had no violation. The other two are traced below. Each seed ran once, on a memory file system of a heavily loaded machine.
 
