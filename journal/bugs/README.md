@@ -297,6 +297,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-923](WRONG-923.md): A node with an outdated cluster file reported a drop too early
 - [WRONG-924](WRONG-924.md): A node that had missed its replacement read an old view of constants
 - [WRONG-926](WRONG-926.md): A node that had missed ADD SHARDS read no rows of its own replica
+- [WRONG-934](WRONG-934.md): A stale read of a view's target lacked the rows of the last archive
 - [WRONG-943](WRONG-943.md): A stale read of an old disk counted a resent batch twice
 - [WRONG-948](WRONG-948.md): An ALTER of the source changed earlier rows of a view, for unusual names
 - [WRONG-984](WRONG-984.md): A backslash before a tab or a line feed made TSV follow the rules of CSV

@@ -197,7 +197,7 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 		if err := r.acquireSlot(ctx, compiler); err != nil {
 			return nil, err
 		}
-		if snapshot, err = r.applyRollups(snapshot); err != nil {
+		if snapshot, err = r.applyRollups(ctx, snapshot); err != nil {
 			return nil, err
 		}
 		if projected = r.openProjection(snapshot); projected != nil {

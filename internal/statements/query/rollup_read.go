@@ -1,6 +1,8 @@
 package query
 
 import (
+	"context"
+
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/identity"
@@ -9,7 +11,7 @@ import (
 )
 
 // applyRollups returns the rows of snapshot that count on its side of the boundary between stored and derived rows. See schema.Rollup.
-func (r *fragmentRun) applyRollups(snapshot *part.Snapshot) (*part.Snapshot, error) {
+func (r *fragmentRun) applyRollups(ctx context.Context, snapshot *part.Snapshot) (*part.Snapshot, error) {
 	source, table := r.fragment.Source, snapshot.Table
 	if source.Inserts == nil && table.IsRollupSource() {
 		return snapshot, nil
@@ -20,6 +22,15 @@ func (r *fragmentRun) applyRollups(snapshot *part.Snapshot) (*part.Snapshot, err
 	}
 	if source.Inserts != nil {
 		return projection.SelectRange(snapshot, *source.Inserts), nil
+	}
+	// The plan sets the boundary. A stale snapshot can lack the end of an archive whose inserts the plan no longer derives.
+	if table.Version < source.Table.Version && table.GetPendingVersion() != 0 {
+		planned, err := r.executor.config.Tables.Resolve(ctx, source.Table.Name.Database, source.Table.Name.Name)
+		if err != nil || planned.UUID != table.UUID || planned.Version != source.Table.Version {
+			return nil, errcode.New(errcode.AllReplicasAreStale, "this replica has version %d of table %s, and cannot tell whether version %d has finished "+
+				"the archive of its views", table.Version, source.Table.Name, source.Table.Version)
+		}
+		table = planned
 	}
 	if table.GetPendingVersion() == 0 && table.AbandonedVersions == nil {
 		return snapshot, nil
