@@ -17,6 +17,8 @@
 | 64 long reports block lookups. | [HANG-711](bugs/HANG-711.md) |
 | Three histories failed in the disaster of parts that are voided without their holder: a read stayed refused beside held inserts, and two lost fewer rows than `--void-missing` reported. The check has changed since, and no later run has met that trigger. | [TEST-693](bugs/TEST-693.md); `history -duration 2m -seed 621` |
 | After a void, sequential reads can be refused until an operator decides. | [WRONG-206](bugs/WRONG-206.md), [its check](check-incomplete-reads.md) |
+| Each series of 200,250 new schedules has had one or two failures, all older than the last fixes. The last one is not traced. | [OTHER-937](bugs/OTHER-937.md), TEST-927, TEST-929, HANG-933 |
+| Two old disks that have no definition of their table could be told from a harmless history, but fork the shard. The history check's operator replays `undated` inserts against the runbook, which fails some seeds. | [The final histories](check-final-histories.md) |
 | The fix of WRONG-215 costs some queries up to 60 times the CPU time. | [WRONG-215](bugs/WRONG-215.md) |
 | Leads that were not tried: the sequel of LOSS-925 within one cluster after `--abandon-ddl` of a `DROP COLUMN`; `CHECK TABLE` and `MATERIALIZE INDEX` on a node that has missed DDL; the seals of LOSS-946 with network latency or large archives; a node that once reported etcd unavailable for 30 s after a pause of 4 s. | By reading, or seen once |
 | After one view of a `Null` table has been replaced by `CREATE` and `DROP`, each insert with a token asks other shards for good, and so fails more often while one is down. | [WRONG-571](bugs/WRONG-571.md), [its check](check-view-sums-and-copies.md) |
@@ -43,9 +45,9 @@
 | Late rows | About 3.1x with Zipf loaders, and 4.1x without. Queries of 14 s beside 30,000 partitions [appeared only on starved cores](fragments.md). | [A part with rows of many partitions](late-rows.md) is the next design. |
 | Failures at the peak | With a frozen zone, clients halve the rate unless their timeout is short. 100 tables on saturated cores stall for up to 7 s. | [Zones](zone-failover.md) |
 | CPU for each row | 0.50x in two of three pairs; 3x from 2 to 8 cores | [A flat profile](drain-cpu.md#what-stands-in-the-way) |
-| Other ways in | 6x ClickHouse, and 2x for a million Native rows and for 200 tables; half of 76083bc for small inserts | [The fixed cost of an entry](ways-in.md) |
+| Other ways in | 6x ClickHouse, and 2x for a million rows over the native protocol, for strings of 1 kB and for 200 tables. Those strings may have become slower, which was not profiled; half of 76083bc for small inserts | [The fixed cost of an entry](ways-in.md) |
 | Sources and shards | An hour's bytes in the queue. A loader's longest wait under 2 s. Relays of queries on a grown table. | |
-| Queries | The rollup drill takes 1.27 to 1.54x on one shard and 1.33x on 40, where its dashboard p99 is 1.2 s. `bench wide` has no figure from a quiet machine. Dictionaries under memory pressure. | [Each replica builds the states](projections.md). |
+| Queries | The rollup drill takes 1.27 to 1.54x on one shard and 1.33x on 40, where its dashboard p99 is 1.2 s. `bench wide` misses 0.8 of ClickHouse's CPU time, and two of its cases miss 2. Dictionaries under memory pressure. | [Each replica builds the states](projections.md). |
 | Erasure, corrections and backups | Each delete adds 640 bytes to the catalog for ever. An erasure or a restore delays live inserts by up to 3 s. A restore takes 17 to 22 s, against ClickHouse's 0.3 to 2.3 for one copy. `SELECT ... SAMPLE`, and `REPLACE PARTITION` beside a view, are refused. | A restore rewrites each part, and nothing limits the writes of either. |
 
 ## Tests that became weaker
