@@ -161,9 +161,9 @@ func TestExpectedFailureOverlapHidesVoidedRowsWithoutRecord(t *testing.T) {
 }
 
 // OTHER-937. It is correct that the schedule converges. A change of the product can shift it, so that it passes without a fix.
-func TestExpectedFailureReplicaKeepsUnmergedFilesAfterFork(t *testing.T) {
+func TestExpectedFailureReplicaKeepsUnusedFileAfterFork(t *testing.T) {
 	const seed, expected = 8400601572, "r3 has other files than the expected parts"
-	if failure := newGrowthSchedule(seed).run(); !strings.Contains(failure, expected) {
+	if failure := newGrowthSchedule(seed).run(); !strings.Contains(string(failure), expected) {
 		t.Errorf("seed %d has the violation %q, expected %q", uint64(seed), failure, expected)
 	}
 }
