@@ -2,6 +2,22 @@
 
 ## The last build
 
+A model that wrote none of the code recorded 20 minutes of faults on real processes of 349a7bff, with the external checker and the mixed faults that are described [below](#runs).
+Each seed ran once, for 245 s, on a memory file system of a heavily loaded machine.
+
+| Seed | Options and faults | Faults | Observations | Verdict |
+| --- | --- | --- | --- | --- |
+| 99000 | Mixed, with empty and old disks | 55 | 337,625 | No violation |
+| 99001 | `--added-shards 2`; kills, wipes, rollbacks, partitions and pauses | 68 | 367,593 | No violation |
+| 99002 | `--backups --lifecycle`; mixed, with kills of all processes | 65 | 233,915 | No violation |
+| 99003 | `--disk-mib 1100`; power losses, wipes and rollbacks | 57 | 296,699 | No violation |
+| 99004 | `--lifecycle --ddl-delay 0.4`; wipes, rollbacks, partitions and pauses | 56 | 351,110 | No violation |
+
+**[WRONG-934](bugs/WRONG-934.md): no defect found in the fix.** That page has the counts of the directed trials. None of this model's own trials reached the new code 369.
+By reading, that refusal is wider than necessary: it also applies if the replica's catalog is newer than the plan, or if the plan differs only by unrelated DDL. It needs a snapshot with a pending archive that is older than the plan, and is retryable.
+
+## The build before WRONG-934 was fixed
+
 A model that wrote none of the code recorded 27 minutes of faults on real processes of bf3e7bf7, with the external checker and the mixed faults that are described [below](#runs).
 Each seed ran once, for 250 s, on a memory file system. The machine's load reached 380 during the first six, which lowered their fault counts. No run lost or doubled an acknowledged insert.
 
@@ -18,9 +34,9 @@ Each seed ran once, for 250 s, on a memory file system. The machine's load reach
 **98001 matches the open part of [HANG-941](bugs/HANG-941.md).** At the peak of the load, the checker did not get `SYSTEM SYNC REPLICA` through for all tables within 75 s. The last one waited behind other DDL for its timeout of 10 s.
 Other DDL still succeeded, `status` was `HEALTHY`, and the next attempt passed in 4 s.
 
-**98005 shows an open bug: a stale read of a view's target can lack rows that the same replica has returned before.** It lacked eight inserts, and had older and newer ones.
+**98005 shows [WRONG-934](bugs/WRONG-934.md), which 349a7bff has fixed: a stale read of a view's target could lack rows that the same replica had returned before.** It lacked eight inserts, and had older and newer ones.
 With archives in a loop and one partitioned node, that repeated in 4 of 9 trials of 50 s, and in one at e8f04fc6. A trial without archives passed. Every such result was marked stale, and later reads were exact.
-The cause, by reading: the plan follows the catalog, in which an archive has finished, and no longer derives its rows. The target's replica has not logged that yet, so `applyRollups` still hides them as pending.
+The cause, by reading: the plan follows the catalog, in which an archive has finished, and no longer derives its rows. The target's replica has not logged that yet, so `applyRollups` of that build still hides them as pending.
 
 **[HANG-933](bugs/HANG-933.md): no defect found.** The barrier is an ordinary round. It completes an undecided entry, and first waits for running rounds. The new scenario fails without it.
 The simulator runs the same barrier, but omits those waits and the check that the entry is still open, so it runs more of them.
@@ -31,7 +47,7 @@ Without faults, nine nodes ran 421 statements, against 398 at e8f04fc6. These ru
 But the reason for that exclusion does not cover this seed, whose state equals no harmless history. The adopted journal has only two epoch starts, while the catalog records that the group has logged a definition.
 `isLogMissing` detects that only for an empty journal. This needs two copies from before a table's first definition, and was not tried on real processes.
 
-## The build before it
+## The build before HANG-933 was fixed
 
 A model that wrote none of the code recorded 41 minutes of faults on real processes of e8f04fc6, and tested its last six fixes.
 Eight of ten runs had no violation. The other two are traced below. Each seed ran once, on a memory file system of a heavily loaded machine.
