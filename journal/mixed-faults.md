@@ -20,6 +20,19 @@ The third had 47 retries without a token that got code 117. Each came over half 
 
 **Exits.** Of the 25, 22 followed a rename that failed with `ENOSPC` at the activation of a part, and 3 a failed sync. Both still end the process.
 
+## A fourth run
+
+b5bd84bc, with the fix of CRASH-945, ran for 60 minutes with seed 9005: 432 faults and 3,092,099 observations. Rows were exact, and all erasures finished, of which 420 had been acknowledged.
+Recoveries took 0.8 s at the median, and at most 8.1 s. Nodes exited 27 times. No file of a projection or a query remained. The checker had three reports.
+
+| Report | Cause |
+| --- | --- |
+| 63 retries with code 117 | The message of an uncertain age, as above, in the two that it printed |
+| One expiry with code 246 | A failed read of a part. Not traced. |
+| Stray files | One node kept 43 parts even after `TRUNCATE`: [OTHER-938](bugs/OTHER-938.md). All replicas of one shard also had a pack that `system.parts` did not name, until `TRUNCATE`. |
+
+The levels after `TRUNCATE` were 71 to 81 descriptors, 102 to 152 MiB of heap, and 26 to 103 files.
+
 ## Levels
 
 | Each node, in the third run | At the start | After 22 and 53 minutes of load | 90 s after all tables were truncated |

@@ -11,7 +11,7 @@
 | **Attempts failed** for the queued retry of WRONG-201, WRONG-45, LOSS-307, WRONG-20, HANG-22, HANG-203, OTHER-09 and the symbol tables of CRASH-202. | [The table](documented-losses.md), and the file of each bug |
 | **No attempt:** the remainders of WRONG-210 (a `Null` table, a fallback token), WRONG-913, WRONG-450, LOSS-208, CRASH-200 and CRASH-202; WRONG-992, WRONG-994, HANG-05, HANG-45, HANG-928, HANG-936, HANG-981, TEST-04 and TEST-476. | [Known issues](../docs/known-issues.md) |
 | **Each new check has found further bugs,** about half of the later ones in the fixes themselves. Most were where views, backups and renames meet, or on a node that had missed DDL. | [The bugs](bugs/README.md) from 921 on |
-| After an hour of faults, memory, descriptors and files are above the levels of a new node. Descriptors have no budget. A failed activation of a part, a failed sync or a full journal ends the node. | [The runs](mixed-faults.md), [file ownership](file-ownership.md) |
+| After an hour of faults, memory, descriptors and files are above the levels of a new node. One node kept unused parts ([OTHER-938](bugs/OTHER-938.md)). Descriptors have no budget. A failed activation of a part, a failed sync or a full journal ends the node. | [The runs](mixed-faults.md), [file ownership](file-ownership.md) |
 | Five contradictions of the manual were settled by the weaker promise, because the product does not keep the stronger: rejected inserts, several views after code 319, an operator beside foreign keys or HANG-22, a `DELETE` that `--abandon-ddl` gives up, and code 252 for backfills. | Each is a known issue, or a stated limit. |
 | **In a flood beside a drain on 120 machines, most admitted queries exceed their client's timeout,** and refusals outlast it by up to 20 s. Inserts are safe. | [HANG-720](bugs/HANG-720.md) |
 | 64 long reports block lookups. | [HANG-711](bugs/HANG-711.md) |

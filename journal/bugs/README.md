@@ -534,6 +534,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-920](OTHER-920.md): `SYSTEM SYNC REPLICA` failed for files that were held for a moment
 - [OTHER-931](OTHER-931.md): A ticket that was never renewed caused a `ClosedTickets` entry
 - [OTHER-937](OTHER-937.md): After a forced restore, a returning replica keeps an unused file
+- [OTHER-938](OTHER-938.md): After an hour of disk faults, one replica kept unused parts
 - [OTHER-944](OTHER-944.md): The end of a delete interrupts ATTACH BACKUP
 - [OTHER-960](OTHER-960.md): A file of an old disk was held although the table had its rows, detached
 - [OTHER-986](OTHER-986.md): A spill without a free descriptor gave an error that clients do not retry
